@@ -248,6 +248,20 @@ groups:
         annotations:
           summary: "{{ $labels.site }}: A node lacks the disk for its snapshots. Free some space."
           runbook: docs/snapshots.md#when-disk-runs-short
+      - alert: DriftdeskSnapshotsUnclaimed
+        expr: max by (site, code) (driftdesk_alarms{code="snapshots-unclaimed"}) > 0
+        for: 60m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }}: A node has snapshots of a desktop that no site has. Save any that you want with 'driftdesk node export', and remove their folders."
+          runbook: docs/snapshots.md#snapshots-that-no-desktop-claims
+      - alert: DriftdeskSnapshotsMissed
+        expr: max by (site, code) (driftdesk_alarms{code="snapshots-missed"}) > 0
+        for: 0m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }}: The schedule cannot take a desktop's snapshots. Mend what the alarm names."
+          runbook: docs/snapshots.md#how-long-they-are-kept
       - alert: DriftdeskPathCut
         expr: max by (site, code) (driftdesk_alarms{code="path-cut"}) > 0
         for: 2m

@@ -159,9 +159,11 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [outliving-a-restart](outliving-a-restart.md) | Whose word a restarted site may take, and which waits after a power cut can end |
 | [planned-restarts](planned-restarts.md) | Where a daemon's restart spent its time, and the successor that reads first |
 | [assumptions](assumptions.md) | Eight bugs that no design removes, checked again |
+| [inventory](inventory.md) | One list of what a node holds, for drains, backups and erasures |
 | [logbooks](logbooks.md) | Telling disks that went back from a power cut |
 | [off-site-copies](off-site-copies.md) | A copy of every disk at another site |
 | [only-copies](only-copies.md) | Which snapshots may go, whose they are, and how they are scrubbed and saved |
+| [snapshot-deletions](snapshot-deletions.md) | Why a snapshot's deletion is never forgotten |
 | [snapshots](snapshots.md) | Yesterday's disk |
 | [snapshots-closing](snapshots-closing.md) | What was left open of snapshots and off-site copies |
 
@@ -468,11 +470,13 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [deleted-desktop-is-recovered](bugs/deleted-desktop-is-recovered.md) | A deleted desktop was recovered, and its ended token worked |
 | [deleted-desktop-still-listed](bugs/deleted-desktop-still-listed.md) | A desktop that was deleted at a site which then fell silent was still listed |
 | [deleted-in-doubt-has-no-checkpoint](bugs/deleted-in-doubt-has-no-checkpoint.md) | A desktop that was deleted while its source was in doubt had no checkpoint |
+| [deleted-snapshot-comes-back](bugs/deleted-snapshot-comes-back.md) | A deleted snapshot came back after a cut, if its desktop had moved |
 | [deletion-dies-with-its-site](bugs/deletion-dies-with-its-site.md) | A desktop that was deleted at a site which was then lost could be recovered |
 | [demo-leaves-folder](bugs/demo-leaves-folder.md) | Closing the demo's terminal left 404 MB behind |
 | [detour-outlasts-its-cut](bugs/detour-outlasts-its-cut.md) | A second cut stalled users whose own path had healed |
 | [discard-erases-absent-nodes-disk](bugs/discard-erases-absent-nodes-disk.md) | A discard erased the latest disk on a node that was off |
 | [discard-erases-set-aside-disks](bugs/discard-erases-set-aside-disks.md) | Discarding an old standby erased the latest disk |
+| [discard-needs-no-plan](bugs/discard-needs-no-plan.md) | `--discard --yes` erased a desktop's only snapshots with no plan read |
 | [disk-serve-outlives-restore](bugs/disk-serve-outlives-restore.md) | An open `disk serve` went on over a disk that a restore had put back |
 | [disk-serve-outlives-second-recovery](bugs/disk-serve-outlives-second-recovery.md) | `disk serve` outlived `desktop recover` after an earlier `site recover` |
 | [disk-serve-outlives-site-recover](bugs/disk-serve-outlives-site-recover.md) | `disk serve` went on with an older disk after `site recover` |
@@ -604,6 +608,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [hung-log-reboots-desktops](bugs/hung-log-reboots-desktops.md) | A log that blocked stopped the daemon, and rebooted its desktops |
 | [hung-new-process-holds-moves](bugs/hung-new-process-holds-moves.md) | A guest's process that hung as it started was waited for without limit |
 | [hung-qemu-move-never-ends](bugs/hung-qemu-move-never-ends.md) | A move of a guest whose QEMU hung never ended |
+| [hung-save-read](bugs/hung-save-read.md) | A hung read of saved memory kept a sleeper from waking |
 | [idle-disk-serve-outlives-delete](bugs/idle-disk-serve-outlives-delete.md) | An idle disk serve outlived its desktop's deletion |
 | [idle-flows-test-race](bugs/idle-flows-test-race.md) | The uplink's tests failed now and then |
 | [idle-move-keeps-stale-round-trip](bugs/idle-move-keeps-stale-round-trip.md) | An idle desktop's move was refused for a round trip that the link no longer had |
@@ -621,11 +626,19 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [keep-mine-drops-last-copy](bugs/keep-mine-drops-last-copy.md) | Keep mine and a reload dropped the last copy |
 | [keeper-out-of-reach](bugs/keeper-out-of-reach.md) | A move failed with a false cause if only its standby's keeper was out of reach |
 | [key-repeats-at-a-move](bugs/key-repeats-at-a-move.md) | A key was doubled at a move |
+| [killed-restore-outlives-erasure](bugs/killed-restore-outlives-erasure.md) | A killed `node restore` left disks that no erasure reached |
+| [lost-ledger-leaves-snapshots](bugs/lost-ledger-leaves-snapshots.md) | A lost ledger left snapshots that no command listed or erased |
 | [named-snapshots-fill-disk](bugs/named-snapshots-fill-disk.md) | Named snapshots could fill a disk |
+| [offsite-copy-without-its-layer](bugs/offsite-copy-without-its-layer.md) | An off-site copy was listed after its only layer was lost |
+| [old-snapshot-deletion-forgotten](bugs/old-snapshot-deletion-forgotten.md) | A deleted snapshot came back with a node that was off for 128 deletions |
 | [outvoted-node-takes-move](bugs/outvoted-node-takes-move.md) | A node that held its desktops still took a move |
 | [placement-ignores-uefi](bugs/placement-ignores-uefi.md) | Placement ignored a missing swtpm or firmware |
+| [refused-snapshot-delete-deletes](bugs/refused-snapshot-delete-deletes.md) | On a full disk, `snapshot delete` was refused and deleted all the same |
 | [sending-counts-as-answering](bugs/sending-counts-as-answering.md) | A user who was kept out of a virtual machine was never told |
+| [site-drain-forgets-snapshots](bugs/site-drain-forgets-snapshots.md) | A site's drain called it empty while it had a snapshot's only copies |
+| [sleep-eats-snapshots](bugs/sleep-eats-snapshots.md) | Saved memory pushed out other desktops' snapshots and off-site copies |
 | [snapshots-hidden-by-older-site](bugs/snapshots-hidden-by-older-site.md) | Snapshots could not be read while their desktop was at a site of 7abad894 |
+| [snapshots-on-own-volume-never-taken](bugs/snapshots-on-own-volume-never-taken.md) | Scheduled snapshots failed for ever, in silence |
 | [stop-after-reload-kills](bugs/stop-after-reload-kills.md) | After a reload, `systemctl stop` killed the daemon |
 | [stopped-site-looks-healthy](bugs/stopped-site-looks-healthy.md) | No metric showed that a site kept its users out |
 | [kept-out-user-told-unreachable](bugs/kept-out-user-told-unreachable.md) | A user who was kept out was told that the cluster could not be reached |

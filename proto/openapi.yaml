@@ -1191,6 +1191,42 @@ paths:
             application/json:
               schema:
                 $ref: '#/components/schemas/driftdesk.v1.ListGatewaysResponse'
+  /driftdesk.v1.DriftdeskService/ListHoldings:
+    post:
+      tags:
+        - driftdesk.v1.DriftdeskService
+      summary: ListHoldings
+      description: Says what the node that takes the call has that no ledger lists. A site's drain asks every node.
+      operationId: driftdesk.v1.DriftdeskService.ListHoldings
+      parameters:
+        - name: Connect-Protocol-Version
+          in: header
+          required: true
+          schema:
+            $ref: '#/components/schemas/connect-protocol-version'
+        - name: Connect-Timeout-Ms
+          in: header
+          schema:
+            $ref: '#/components/schemas/connect-timeout-header'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/driftdesk.v1.ListHoldingsRequest'
+        required: true
+      responses:
+        default:
+          description: Error
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/connect.error'
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/driftdesk.v1.ListHoldingsResponse'
   /driftdesk.v1.DriftdeskService/ListImages:
     post:
       tags:
@@ -4916,6 +4952,47 @@ components:
       type: object
       title: HoldNameResponse
       additionalProperties: false
+    driftdesk.v1.Holdings:
+      type: object
+      properties:
+        desktop:
+          type: string
+          title: desktop
+        desktopId:
+          type: string
+          title: desktop_id
+        items:
+          type: array
+          items:
+            $ref: '#/components/schemas/driftdesk.v1.Holdings.Item'
+          title: items
+      title: Holdings
+      additionalProperties: false
+      description: A node's copies of one desktop's snapshots.
+    driftdesk.v1.Holdings.Item:
+      type: object
+      properties:
+        id:
+          type:
+            - integer
+            - string
+          title: id
+          format: int64
+          description: The same for every copy.
+        name:
+          type: string
+          title: name
+          description: Only if it is lasting.
+        lasting:
+          type: boolean
+          title: lasting
+          description: It stays until it is deleted.
+        damaged:
+          type: boolean
+          title: damaged
+      title: Item
+      additionalProperties: false
+      description: A snapshot, or the record of those that have been deleted, which is lasting and has no name.
     driftdesk.v1.Image:
       type: object
       properties:
@@ -5862,6 +5939,33 @@ components:
           title: gateways
       title: ListGatewaysResponse
       additionalProperties: false
+    driftdesk.v1.ListHoldingsRequest:
+      type: object
+      properties:
+        desktops:
+          type: array
+          items:
+            type: string
+          title: desktops
+          description: Empty means all.
+      title: ListHoldingsRequest
+      additionalProperties: false
+    driftdesk.v1.ListHoldingsResponse:
+      type: object
+      properties:
+        holdings:
+          type: array
+          items:
+            $ref: '#/components/schemas/driftdesk.v1.Holdings'
+          title: holdings
+        hostedIds:
+          type: array
+          items:
+            type: string
+          title: hosted_ids
+          description: The IDs of those of the named desktops that the node hosts.
+      title: ListHoldingsResponse
+      additionalProperties: false
     driftdesk.v1.ListImagesRequest:
       type: object
       properties:
@@ -6349,6 +6453,12 @@ components:
           title: snapshot
           description: The latest that a node which answers has, if any. Only a plan has it.
           $ref: '#/components/schemas/driftdesk.v1.Snapshot'
+        unheardNodes:
+          type: array
+          items:
+            type: string
+          title: unheard_nodes
+          description: The nodes that did not answer, and may have a later checkpoint or snapshot. Only a plan has them.
       title: LostDesktop
       additionalProperties: false
     driftdesk.v1.MeasureRushRequest:

@@ -6,19 +6,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
+	"github.com/driftdesk/driftdesk/internal/control/inventory"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/net/config"
 	"github.com/driftdesk/driftdesk/internal/storage/backup"
-)
-
-// These are in data_dir, and a daemon makes them again. A save that came back from a backup could wake a second time.
-const (
-	reserveFile = "reserve"
-	memoriesDir = "standbys"
-	savesDir    = "saves"
 )
 
 // Backup writes a node's data folder to w as a tar file, whether or not its daemon runs. It leaves out the keys, and standbys' and sleepers' memory.
@@ -33,10 +26,15 @@ func Backup(ctx context.Context, cfg config.Node, w backup.Tape) error {
 // omitted reports whether a path in the data folder is no part of a backup.
 func omitted(cfg config.Node, path string) bool {
 	root := filepath.Clean(cfg.DataDir)
-	dirs := []string{filepath.Join(root, memoriesDir), filepath.Join(root, savesDir), filepath.Join(root, unpackingDir), filepath.Join(root, "lost+found"), cfg.RunDir}
+	dirs := []string{filepath.Join(root, "lost+found"), cfg.RunDir}
+	for _, kind := range inventory.Kinds {
+		if kind.Unbacked {
+			dirs = append(dirs, kind.In(root))
+		}
+	}
 	for _, keys := range []string{cfg.Identity, cfg.Authority} {
 		dirs = append(dirs, keys, filepath.Dir(filepath.Clean(keys))) // the node's file and a client file lie beside them
 	}
 	return slices.ContainsFunc(dirs, func(dir string) bool { return vfs.Same(path, dir) }) ||
-		strings.HasPrefix(path, filepath.Join(root, reserveFile)) || filepath.Dir(path) == root && filepath.Ext(path) == ".key"
+		filepath.Dir(path) == root && (inventory.Of(filepath.Base(path)) == inventory.Reserve || filepath.Ext(path) == ".key")
 }

@@ -30,6 +30,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/parallel"
 	"github.com/driftdesk/driftdesk/internal/base/release"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
+	"github.com/driftdesk/driftdesk/internal/control/inventory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/settings"
 	"github.com/driftdesk/driftdesk/internal/control/site"
@@ -140,7 +141,7 @@ func runOnce(ctx context.Context, cfg config.Node, log *slog.Logger, hook Hook, 
 	if err := n.loadAddresses(ctx); err != nil {
 		return err
 	}
-	n.reserve = reserve.New(filepath.Join(cfg.DataDir, reserveFile))
+	n.reserve = reserve.New(inventory.Reserve.In(cfg.DataDir))
 
 	running, fail := context.WithCancelCause(context.WithoutCancel(ctx)) //nolint:forbidigo // this is the daemon's own, and outlasts its cutovers
 	defer fail(nil)
@@ -244,6 +245,7 @@ func (n *node) run(ctx context.Context) error {
 	g.Go(func() error { return n.followRoster(ctx) })
 	g.Go(func() error { return n.keepAddresses(ctx) })
 	g.Go(func() error { return n.watchSpace(ctx) })
+	g.Go(n.tidyDataFolder)
 	g.Go(func() error { return n.keepRunFolder(ctx) })
 	g.Go(func() error { return n.vouchForKeys(ctx) })
 	g.Go(func() error { return n.watchGuests(ctx) })
@@ -353,7 +355,7 @@ func (n *node) open(ctx context.Context) error {
 	n.sleepers.Join(handle)
 	n.mail.site, n.mail.link = handle, uplink.New(uplink.Config{Self: n.cfg.Name, Send: n.mail.schedule, Afar: n.afar, Site: n.uplink})
 	if n.shelf, err = standby.OpenShelf(standby.Config{
-		Self: n.cfg.Name, Dir: filepath.Join(n.cfg.DataDir, memoriesDir), Quota: int64(n.cfg.StandbyQuota), Site: handle, Log: n.log,
+		Self: n.cfg.Name, Dir: inventory.Memories.In(n.cfg.DataDir), Quota: int64(n.cfg.StandbyQuota), Site: handle, Log: n.log,
 		FS: vfs.ForCache(handle.SlowDisk),
 		Dial: func(ctx context.Context, to cluster.Node) (net.Conn, error) {
 			return n.mail.transport.Dial(ctx, to, standby.Service)
@@ -414,13 +416,6 @@ func (n *node) remaining(name string) (bytes int64, session int, ok bool) {
 func (n *node) stuck(name string) bool {
 	p, _ := n.mover.Progress(name)
 	return p.Stuck
-}
-
-func (n *node) erase(ctx context.Context, e ledger.Erasure) error {
-	if err := errors.Join(n.shelf.Erase(e.Name, e.ID), n.sleepers.Erase(e.Name, e.ID)); err != nil || e.Layer == page.Absent {
-		return err
-	}
-	return n.maintainer.Erase(ctx, e.Layer)
 }
 
 func (n *node) uplink() (scheduler cluster.Node, _ policy.Uplink) {

@@ -14,19 +14,17 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/control/copies"
+	"github.com/driftdesk/driftdesk/internal/control/inventory"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/net/config"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/storage/backup"
 )
 
-// unpackingDir, in data_dir, has a backup until all of it has been read and checked.
-const unpackingDir = "restoring"
-
 // Restore unpacks a backup of this node into its data folder, which must be empty but for what Backup leaves out, and announces that.
 // A backup that it refuses leaves the folder as it was.
 func Restore(ctx context.Context, cfg config.Node, r io.Reader) error {
-	root, staged := cfg.DataDir, filepath.Join(cfg.DataDir, unpackingDir)
+	root, staged := cfg.DataDir, inventory.Unpacking.In(cfg.DataDir)
 	lock, err := lockDataFolder(root)
 	if err != nil {
 		return err

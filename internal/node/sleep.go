@@ -3,9 +3,10 @@ package node
 import (
 	"context"
 	"net"
-	"path/filepath"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/inventory"
+	"github.com/driftdesk/driftdesk/internal/control/snapshots"
 	"github.com/driftdesk/driftdesk/internal/host/outbound"
 	"github.com/driftdesk/driftdesk/internal/host/save"
 	"github.com/driftdesk/driftdesk/internal/host/sleep"
@@ -14,7 +15,8 @@ import (
 
 func (n *node) openSleepers(ctx context.Context) (*save.Store, error) {
 	store, err := save.Open(save.Config{
-		Self: n.cfg.Name, Dir: filepath.Join(n.cfg.DataDir, savesDir), Log: n.log,
+		Self: n.cfg.Name, Dir: inventory.Saves.In(n.cfg.DataDir), Log: n.log,
+		KeptFree: func(size int64) int64 { return max(snapshots.KeptFree(size), n.shelf.KeptFree(size)) },
 		Dial: func(ctx context.Context, to cluster.Node) (net.Conn, error) {
 			return n.mail.transport.Dial(ctx, to, save.Service)
 		},

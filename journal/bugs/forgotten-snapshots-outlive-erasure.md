@@ -12,6 +12,8 @@
 | Tell every node of every erasure | 300 packets each at 100 sites, for desktops that have forgotten nothing |
 | Erase an album whose name has another desktop | It may be all that is left of a lost one |
 
-**Left.** A forgotten site that is silent at the erasure, or that a restore has forgotten, still takes up to twelve hours, and `desktop erase` does not list it. It never learns if the name is used again and its registrars have changed.
+That left twelve hours for a forgotten site that was silent at the erasure, and for ever if the name was used again and its registrars had changed. So from release 7 an album with no replica beside it asks after its desktop every ten minutes. Once it hears that no site has the desktop, it asks every site for a grave, and if none has one, [an alarm names it](lost-ledger-leaves-snapshots.md). That costs one survey in ten minutes for each desktop that has such an album.
+
+**Left.** `desktop erase` does not list a site that it has forgotten.
 
 **Test.** `TestAnErasureReachesTheSnapshotsThatARecoveryHasForgotten`. Its first version passed without the fix: among four sites, both forgotten ones were the name's registrars.

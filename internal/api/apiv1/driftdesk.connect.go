@@ -215,6 +215,9 @@ const (
 	// DriftdeskServiceListDrainsProcedure is the fully-qualified name of the DriftdeskService's
 	// ListDrains RPC.
 	DriftdeskServiceListDrainsProcedure = "/driftdesk.v1.DriftdeskService/ListDrains"
+	// DriftdeskServiceListHoldingsProcedure is the fully-qualified name of the DriftdeskService's
+	// ListHoldings RPC.
+	DriftdeskServiceListHoldingsProcedure = "/driftdesk.v1.DriftdeskService/ListHoldings"
 	// DriftdeskServicePauseMovesProcedure is the fully-qualified name of the DriftdeskService's
 	// PauseMoves RPC.
 	DriftdeskServicePauseMovesProcedure = "/driftdesk.v1.DriftdeskService/PauseMoves"
@@ -430,6 +433,8 @@ type DriftdeskServiceClient interface {
 	EndDrain(context.Context, *EndDrainRequest) (*EndDrainResponse, error)
 	// Describes the drains that stand, and what each waits for.
 	ListDrains(context.Context, *ListDrainsRequest) (*ListDrainsResponse, error)
+	// Says what the node that takes the call has that no ledger lists. A site's drain asks every node.
+	ListHoldings(context.Context, *ListHoldingsRequest) (*ListHoldingsResponse, error)
 	// Stops moves and copying ahead, or lets them go on. Sites that do not answer are told as soon as they can be.
 	PauseMoves(context.Context, *PauseMovesRequest) (*PauseMovesResponse, error)
 	// Does one site's part of PauseMoves.
@@ -864,6 +869,12 @@ func NewDriftdeskServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(driftdeskServiceMethods.ByName("ListDrains")),
 			connect.WithClientOptions(opts...),
 		),
+		listHoldings: connect.NewClient[ListHoldingsRequest, ListHoldingsResponse](
+			httpClient,
+			baseURL+DriftdeskServiceListHoldingsProcedure,
+			connect.WithSchema(driftdeskServiceMethods.ByName("ListHoldings")),
+			connect.WithClientOptions(opts...),
+		),
 		pauseMoves: connect.NewClient[PauseMovesRequest, PauseMovesResponse](
 			httpClient,
 			baseURL+DriftdeskServicePauseMovesProcedure,
@@ -1098,6 +1109,7 @@ type driftdeskServiceClient struct {
 	startDrain        *connect.Client[StartDrainRequest, StartDrainResponse]
 	endDrain          *connect.Client[EndDrainRequest, EndDrainResponse]
 	listDrains        *connect.Client[ListDrainsRequest, ListDrainsResponse]
+	listHoldings      *connect.Client[ListHoldingsRequest, ListHoldingsResponse]
 	pauseMoves        *connect.Client[PauseMovesRequest, PauseMovesResponse]
 	recordPause       *connect.Client[RecordPauseRequest, RecordPauseResponse]
 	rebalanceSite     *connect.Client[RebalanceSiteRequest, RebalanceSiteResponse]
@@ -1653,6 +1665,15 @@ func (c *driftdeskServiceClient) ListDrains(ctx context.Context, req *ListDrains
 	return nil, err
 }
 
+// ListHoldings calls driftdesk.v1.DriftdeskService.ListHoldings.
+func (c *driftdeskServiceClient) ListHoldings(ctx context.Context, req *ListHoldingsRequest) (*ListHoldingsResponse, error) {
+	response, err := c.listHoldings.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // PauseMoves calls driftdesk.v1.DriftdeskService.PauseMoves.
 func (c *driftdeskServiceClient) PauseMoves(ctx context.Context, req *PauseMovesRequest) (*PauseMovesResponse, error) {
 	response, err := c.pauseMoves.CallUnary(ctx, connect.NewRequest(req))
@@ -2031,6 +2052,8 @@ type DriftdeskServiceHandler interface {
 	EndDrain(context.Context, *EndDrainRequest) (*EndDrainResponse, error)
 	// Describes the drains that stand, and what each waits for.
 	ListDrains(context.Context, *ListDrainsRequest) (*ListDrainsResponse, error)
+	// Says what the node that takes the call has that no ledger lists. A site's drain asks every node.
+	ListHoldings(context.Context, *ListHoldingsRequest) (*ListHoldingsResponse, error)
 	// Stops moves and copying ahead, or lets them go on. Sites that do not answer are told as soon as they can be.
 	PauseMoves(context.Context, *PauseMovesRequest) (*PauseMovesResponse, error)
 	// Does one site's part of PauseMoves.
@@ -2461,6 +2484,12 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 		connect.WithSchema(driftdeskServiceMethods.ByName("ListDrains")),
 		connect.WithHandlerOptions(opts...),
 	)
+	driftdeskServiceListHoldingsHandler := connect.NewUnaryHandlerSimple(
+		DriftdeskServiceListHoldingsProcedure,
+		svc.ListHoldings,
+		connect.WithSchema(driftdeskServiceMethods.ByName("ListHoldings")),
+		connect.WithHandlerOptions(opts...),
+	)
 	driftdeskServicePauseMovesHandler := connect.NewUnaryHandlerSimple(
 		DriftdeskServicePauseMovesProcedure,
 		svc.PauseMoves,
@@ -2753,6 +2782,8 @@ func NewDriftdeskServiceHandler(svc DriftdeskServiceHandler, opts ...connect.Han
 			driftdeskServiceEndDrainHandler.ServeHTTP(w, r)
 		case DriftdeskServiceListDrainsProcedure:
 			driftdeskServiceListDrainsHandler.ServeHTTP(w, r)
+		case DriftdeskServiceListHoldingsProcedure:
+			driftdeskServiceListHoldingsHandler.ServeHTTP(w, r)
 		case DriftdeskServicePauseMovesProcedure:
 			driftdeskServicePauseMovesHandler.ServeHTTP(w, r)
 		case DriftdeskServiceRecordPauseProcedure:
@@ -3060,6 +3091,10 @@ func (UnimplementedDriftdeskServiceHandler) EndDrain(context.Context, *EndDrainR
 
 func (UnimplementedDriftdeskServiceHandler) ListDrains(context.Context, *ListDrainsRequest) (*ListDrainsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.ListDrains is not implemented"))
+}
+
+func (UnimplementedDriftdeskServiceHandler) ListHoldings(context.Context, *ListHoldingsRequest) (*ListHoldingsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftdesk.v1.DriftdeskService.ListHoldings is not implemented"))
 }
 
 func (UnimplementedDriftdeskServiceHandler) PauseMoves(context.Context, *PauseMovesRequest) (*PauseMovesResponse, error) {

@@ -14568,6 +14568,165 @@ func (*EndDrainResponse) Descriptor() ([]byte, []int) {
 	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{188}
 }
 
+type ListHoldingsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty means all.
+	Desktops      []string `protobuf:"bytes,1,rep,name=desktops,proto3" json:"desktops,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListHoldingsRequest) Reset() {
+	*x = ListHoldingsRequest{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[189]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListHoldingsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListHoldingsRequest) ProtoMessage() {}
+
+func (x *ListHoldingsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[189]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListHoldingsRequest.ProtoReflect.Descriptor instead.
+func (*ListHoldingsRequest) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{189}
+}
+
+func (x *ListHoldingsRequest) GetDesktops() []string {
+	if x != nil {
+		return x.Desktops
+	}
+	return nil
+}
+
+type ListHoldingsResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Holdings []*Holdings            `protobuf:"bytes,1,rep,name=holdings,proto3" json:"holdings,omitempty"`
+	// The IDs of those of the named desktops that the node hosts.
+	HostedIds     []string `protobuf:"bytes,2,rep,name=hosted_ids,json=hostedIds,proto3" json:"hosted_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListHoldingsResponse) Reset() {
+	*x = ListHoldingsResponse{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[190]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListHoldingsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListHoldingsResponse) ProtoMessage() {}
+
+func (x *ListHoldingsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[190]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListHoldingsResponse.ProtoReflect.Descriptor instead.
+func (*ListHoldingsResponse) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{190}
+}
+
+func (x *ListHoldingsResponse) GetHoldings() []*Holdings {
+	if x != nil {
+		return x.Holdings
+	}
+	return nil
+}
+
+func (x *ListHoldingsResponse) GetHostedIds() []string {
+	if x != nil {
+		return x.HostedIds
+	}
+	return nil
+}
+
+// A node's copies of one desktop's snapshots.
+type Holdings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Desktop       string                 `protobuf:"bytes,1,opt,name=desktop,proto3" json:"desktop,omitempty"`
+	DesktopId     string                 `protobuf:"bytes,2,opt,name=desktop_id,json=desktopId,proto3" json:"desktop_id,omitempty"`
+	Items         []*Holdings_Item       `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Holdings) Reset() {
+	*x = Holdings{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[191]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Holdings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Holdings) ProtoMessage() {}
+
+func (x *Holdings) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[191]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
+func (*Holdings) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{191}
+}
+
+func (x *Holdings) GetDesktop() string {
+	if x != nil {
+		return x.Desktop
+	}
+	return ""
+}
+
+func (x *Holdings) GetDesktopId() string {
+	if x != nil {
+		return x.DesktopId
+	}
+	return ""
+}
+
+func (x *Holdings) GetItems() []*Holdings_Item {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
 type ListDrainsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty means every site.
@@ -14580,7 +14739,7 @@ type ListDrainsRequest struct {
 
 func (x *ListDrainsRequest) Reset() {
 	*x = ListDrainsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[189]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14592,7 +14751,7 @@ func (x *ListDrainsRequest) String() string {
 func (*ListDrainsRequest) ProtoMessage() {}
 
 func (x *ListDrainsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[189]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14605,7 +14764,7 @@ func (x *ListDrainsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDrainsRequest.ProtoReflect.Descriptor instead.
 func (*ListDrainsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{189}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{192}
 }
 
 func (x *ListDrainsRequest) GetSite() string {
@@ -14640,7 +14799,7 @@ type ListDrainsResponse struct {
 
 func (x *ListDrainsResponse) Reset() {
 	*x = ListDrainsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[190]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14652,7 +14811,7 @@ func (x *ListDrainsResponse) String() string {
 func (*ListDrainsResponse) ProtoMessage() {}
 
 func (x *ListDrainsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[190]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14665,7 +14824,7 @@ func (x *ListDrainsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDrainsResponse.ProtoReflect.Descriptor instead.
 func (*ListDrainsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{190}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{193}
 }
 
 func (x *ListDrainsResponse) GetDrains() []*Drain {
@@ -14720,7 +14879,7 @@ type ListSettingsRequest struct {
 
 func (x *ListSettingsRequest) Reset() {
 	*x = ListSettingsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[191]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[194]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14732,7 +14891,7 @@ func (x *ListSettingsRequest) String() string {
 func (*ListSettingsRequest) ProtoMessage() {}
 
 func (x *ListSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[191]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[194]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14745,7 +14904,7 @@ func (x *ListSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSettingsRequest.ProtoReflect.Descriptor instead.
 func (*ListSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{191}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{194}
 }
 
 func (x *ListSettingsRequest) GetSite() string {
@@ -14766,7 +14925,7 @@ type ListSettingsResponse struct {
 
 func (x *ListSettingsResponse) Reset() {
 	*x = ListSettingsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[195]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14778,7 +14937,7 @@ func (x *ListSettingsResponse) String() string {
 func (*ListSettingsResponse) ProtoMessage() {}
 
 func (x *ListSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[192]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[195]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14791,7 +14950,7 @@ func (x *ListSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSettingsResponse.ProtoReflect.Descriptor instead.
 func (*ListSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{192}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{195}
 }
 
 func (x *ListSettingsResponse) GetSites() []*SiteSettings {
@@ -14824,7 +14983,7 @@ type SiteSettings struct {
 
 func (x *SiteSettings) Reset() {
 	*x = SiteSettings{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[196]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14836,7 +14995,7 @@ func (x *SiteSettings) String() string {
 func (*SiteSettings) ProtoMessage() {}
 
 func (x *SiteSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[193]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[196]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14849,7 +15008,7 @@ func (x *SiteSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteSettings.ProtoReflect.Descriptor instead.
 func (*SiteSettings) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{193}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{196}
 }
 
 func (x *SiteSettings) GetSite() string {
@@ -14903,7 +15062,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[194]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[197]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14915,7 +15074,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[194]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[197]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -14928,7 +15087,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{194}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{197}
 }
 
 func (x *Setting) GetKey() string {
@@ -14980,7 +15139,7 @@ type SettingOrder struct {
 
 func (x *SettingOrder) Reset() {
 	*x = SettingOrder{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[195]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[198]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -14992,7 +15151,7 @@ func (x *SettingOrder) String() string {
 func (*SettingOrder) ProtoMessage() {}
 
 func (x *SettingOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[195]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[198]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15005,7 +15164,7 @@ func (x *SettingOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingOrder.ProtoReflect.Descriptor instead.
 func (*SettingOrder) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{195}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{198}
 }
 
 func (x *SettingOrder) GetKey() string {
@@ -15053,7 +15212,7 @@ type SetSettingRequest struct {
 
 func (x *SetSettingRequest) Reset() {
 	*x = SetSettingRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[196]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[199]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15065,7 +15224,7 @@ func (x *SetSettingRequest) String() string {
 func (*SetSettingRequest) ProtoMessage() {}
 
 func (x *SetSettingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[196]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[199]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15078,7 +15237,7 @@ func (x *SetSettingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSettingRequest.ProtoReflect.Descriptor instead.
 func (*SetSettingRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{196}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{199}
 }
 
 func (x *SetSettingRequest) GetKey() string {
@@ -15134,7 +15293,7 @@ type SetSettingResponse struct {
 
 func (x *SetSettingResponse) Reset() {
 	*x = SetSettingResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[197]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[200]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15146,7 +15305,7 @@ func (x *SetSettingResponse) String() string {
 func (*SetSettingResponse) ProtoMessage() {}
 
 func (x *SetSettingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[197]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[200]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15159,7 +15318,7 @@ func (x *SetSettingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSettingResponse.ProtoReflect.Descriptor instead.
 func (*SetSettingResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{197}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{200}
 }
 
 func (x *SetSettingResponse) GetSites() []*SiteSettings {
@@ -15193,7 +15352,7 @@ type PauseMovesRequest struct {
 
 func (x *PauseMovesRequest) Reset() {
 	*x = PauseMovesRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[198]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[201]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15205,7 +15364,7 @@ func (x *PauseMovesRequest) String() string {
 func (*PauseMovesRequest) ProtoMessage() {}
 
 func (x *PauseMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[198]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[201]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15218,7 +15377,7 @@ func (x *PauseMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseMovesRequest.ProtoReflect.Descriptor instead.
 func (*PauseMovesRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{198}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{201}
 }
 
 func (x *PauseMovesRequest) GetSite() string {
@@ -15267,7 +15426,7 @@ type PauseMovesResponse struct {
 
 func (x *PauseMovesResponse) Reset() {
 	*x = PauseMovesResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[199]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[202]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15279,7 +15438,7 @@ func (x *PauseMovesResponse) String() string {
 func (*PauseMovesResponse) ProtoMessage() {}
 
 func (x *PauseMovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[199]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[202]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15292,7 +15451,7 @@ func (x *PauseMovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseMovesResponse.ProtoReflect.Descriptor instead.
 func (*PauseMovesResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{199}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{202}
 }
 
 func (x *PauseMovesResponse) GetSites() []string {
@@ -15325,7 +15484,7 @@ type RecordPauseRequest struct {
 
 func (x *RecordPauseRequest) Reset() {
 	*x = RecordPauseRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[200]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[203]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15337,7 +15496,7 @@ func (x *RecordPauseRequest) String() string {
 func (*RecordPauseRequest) ProtoMessage() {}
 
 func (x *RecordPauseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[200]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[203]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15350,7 +15509,7 @@ func (x *RecordPauseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordPauseRequest.ProtoReflect.Descriptor instead.
 func (*RecordPauseRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{200}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{203}
 }
 
 func (x *RecordPauseRequest) GetSite() string {
@@ -15403,7 +15562,7 @@ type RecordPauseResponse struct {
 
 func (x *RecordPauseResponse) Reset() {
 	*x = RecordPauseResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[201]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[204]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15415,7 +15574,7 @@ func (x *RecordPauseResponse) String() string {
 func (*RecordPauseResponse) ProtoMessage() {}
 
 func (x *RecordPauseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[201]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[204]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15428,7 +15587,7 @@ func (x *RecordPauseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordPauseResponse.ProtoReflect.Descriptor instead.
 func (*RecordPauseResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{201}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{204}
 }
 
 type RebalanceSiteRequest struct {
@@ -15441,7 +15600,7 @@ type RebalanceSiteRequest struct {
 
 func (x *RebalanceSiteRequest) Reset() {
 	*x = RebalanceSiteRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[202]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[205]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15453,7 +15612,7 @@ func (x *RebalanceSiteRequest) String() string {
 func (*RebalanceSiteRequest) ProtoMessage() {}
 
 func (x *RebalanceSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[202]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[205]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15466,7 +15625,7 @@ func (x *RebalanceSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceSiteRequest.ProtoReflect.Descriptor instead.
 func (*RebalanceSiteRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{202}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{205}
 }
 
 func (x *RebalanceSiteRequest) GetSite() string {
@@ -15484,7 +15643,7 @@ type RebalanceSiteResponse struct {
 
 func (x *RebalanceSiteResponse) Reset() {
 	*x = RebalanceSiteResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[203]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[206]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15496,7 +15655,7 @@ func (x *RebalanceSiteResponse) String() string {
 func (*RebalanceSiteResponse) ProtoMessage() {}
 
 func (x *RebalanceSiteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[203]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[206]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15509,7 +15668,7 @@ func (x *RebalanceSiteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceSiteResponse.ProtoReflect.Descriptor instead.
 func (*RebalanceSiteResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{203}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{206}
 }
 
 type AssignDesktopRequest struct {
@@ -15530,7 +15689,7 @@ type AssignDesktopRequest struct {
 
 func (x *AssignDesktopRequest) Reset() {
 	*x = AssignDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[204]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[207]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15542,7 +15701,7 @@ func (x *AssignDesktopRequest) String() string {
 func (*AssignDesktopRequest) ProtoMessage() {}
 
 func (x *AssignDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[204]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[207]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15555,7 +15714,7 @@ func (x *AssignDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignDesktopRequest.ProtoReflect.Descriptor instead.
 func (*AssignDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{204}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{207}
 }
 
 func (x *AssignDesktopRequest) GetName() string {
@@ -15609,7 +15768,7 @@ type AssignDesktopResponse struct {
 
 func (x *AssignDesktopResponse) Reset() {
 	*x = AssignDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[205]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[208]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15621,7 +15780,7 @@ func (x *AssignDesktopResponse) String() string {
 func (*AssignDesktopResponse) ProtoMessage() {}
 
 func (x *AssignDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[205]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[208]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15634,7 +15793,7 @@ func (x *AssignDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignDesktopResponse.ProtoReflect.Descriptor instead.
 func (*AssignDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{205}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{208}
 }
 
 func (x *AssignDesktopResponse) GetDesktop() *Desktop {
@@ -15657,7 +15816,7 @@ type PinDesktopRequest struct {
 
 func (x *PinDesktopRequest) Reset() {
 	*x = PinDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[206]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[209]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15669,7 +15828,7 @@ func (x *PinDesktopRequest) String() string {
 func (*PinDesktopRequest) ProtoMessage() {}
 
 func (x *PinDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[206]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[209]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15682,7 +15841,7 @@ func (x *PinDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinDesktopRequest.ProtoReflect.Descriptor instead.
 func (*PinDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{206}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{209}
 }
 
 func (x *PinDesktopRequest) GetName() string {
@@ -15722,7 +15881,7 @@ type PinDesktopResponse struct {
 
 func (x *PinDesktopResponse) Reset() {
 	*x = PinDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[207]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[210]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15734,7 +15893,7 @@ func (x *PinDesktopResponse) String() string {
 func (*PinDesktopResponse) ProtoMessage() {}
 
 func (x *PinDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[207]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[210]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15747,7 +15906,7 @@ func (x *PinDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinDesktopResponse.ProtoReflect.Descriptor instead.
 func (*PinDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{207}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{210}
 }
 
 func (x *PinDesktopResponse) GetDesktop() *Desktop {
@@ -15781,7 +15940,7 @@ type IssueTokenRequest struct {
 
 func (x *IssueTokenRequest) Reset() {
 	*x = IssueTokenRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[208]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[211]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15793,7 +15952,7 @@ func (x *IssueTokenRequest) String() string {
 func (*IssueTokenRequest) ProtoMessage() {}
 
 func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[208]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[211]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15806,7 +15965,7 @@ func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{208}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{211}
 }
 
 func (x *IssueTokenRequest) GetUser() string {
@@ -15889,7 +16048,7 @@ type IssueTokenResponse struct {
 
 func (x *IssueTokenResponse) Reset() {
 	*x = IssueTokenResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[209]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[212]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15901,7 +16060,7 @@ func (x *IssueTokenResponse) String() string {
 func (*IssueTokenResponse) ProtoMessage() {}
 
 func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[209]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[212]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15914,7 +16073,7 @@ func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenResponse.ProtoReflect.Descriptor instead.
 func (*IssueTokenResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{209}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{212}
 }
 
 func (x *IssueTokenResponse) GetToken() *Token {
@@ -15962,7 +16121,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[210]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[213]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -15974,7 +16133,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[210]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[213]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -15987,7 +16146,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{210}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{213}
 }
 
 func (x *ListTokensRequest) GetUser() string {
@@ -16007,7 +16166,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[211]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[214]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16019,7 +16178,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[211]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[214]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16032,7 +16191,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{211}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{214}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -16065,7 +16224,7 @@ type RevokeTokensRequest struct {
 
 func (x *RevokeTokensRequest) Reset() {
 	*x = RevokeTokensRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[212]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[215]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16077,7 +16236,7 @@ func (x *RevokeTokensRequest) String() string {
 func (*RevokeTokensRequest) ProtoMessage() {}
 
 func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[212]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[215]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16090,7 +16249,7 @@ func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokensRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{212}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{215}
 }
 
 func (x *RevokeTokensRequest) GetUser() string {
@@ -16141,7 +16300,7 @@ type RevokeTokensResponse struct {
 
 func (x *RevokeTokensResponse) Reset() {
 	*x = RevokeTokensResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[213]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[216]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16153,7 +16312,7 @@ func (x *RevokeTokensResponse) String() string {
 func (*RevokeTokensResponse) ProtoMessage() {}
 
 func (x *RevokeTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[213]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[216]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16166,7 +16325,7 @@ func (x *RevokeTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokensResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{213}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{216}
 }
 
 func (x *RevokeTokensResponse) GetTokens() []*Token {
@@ -16212,7 +16371,7 @@ type RecordRevocationRequest struct {
 
 func (x *RecordRevocationRequest) Reset() {
 	*x = RecordRevocationRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[214]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[217]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16224,7 +16383,7 @@ func (x *RecordRevocationRequest) String() string {
 func (*RecordRevocationRequest) ProtoMessage() {}
 
 func (x *RecordRevocationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[214]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[217]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16237,7 +16396,7 @@ func (x *RecordRevocationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRevocationRequest.ProtoReflect.Descriptor instead.
 func (*RecordRevocationRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{214}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{217}
 }
 
 func (x *RecordRevocationRequest) GetSite() string {
@@ -16319,7 +16478,7 @@ type RecordRevocationResponse struct {
 
 func (x *RecordRevocationResponse) Reset() {
 	*x = RecordRevocationResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[215]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[218]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16331,7 +16490,7 @@ func (x *RecordRevocationResponse) String() string {
 func (*RecordRevocationResponse) ProtoMessage() {}
 
 func (x *RecordRevocationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[215]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[218]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16344,7 +16503,7 @@ func (x *RecordRevocationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRevocationResponse.ProtoReflect.Descriptor instead.
 func (*RecordRevocationResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{215}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{218}
 }
 
 func (x *RecordRevocationResponse) GetDesktops() []*Desktop {
@@ -16384,7 +16543,7 @@ type ListGatewaysRequest struct {
 
 func (x *ListGatewaysRequest) Reset() {
 	*x = ListGatewaysRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[216]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[219]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16396,7 +16555,7 @@ func (x *ListGatewaysRequest) String() string {
 func (*ListGatewaysRequest) ProtoMessage() {}
 
 func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[216]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[219]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16409,7 +16568,7 @@ func (x *ListGatewaysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysRequest.ProtoReflect.Descriptor instead.
 func (*ListGatewaysRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{216}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{219}
 }
 
 func (x *ListGatewaysRequest) GetName() string {
@@ -16428,7 +16587,7 @@ type ListGatewaysResponse struct {
 
 func (x *ListGatewaysResponse) Reset() {
 	*x = ListGatewaysResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[217]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[220]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16440,7 +16599,7 @@ func (x *ListGatewaysResponse) String() string {
 func (*ListGatewaysResponse) ProtoMessage() {}
 
 func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[217]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[220]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16453,7 +16612,7 @@ func (x *ListGatewaysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGatewaysResponse.ProtoReflect.Descriptor instead.
 func (*ListGatewaysResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{217}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{220}
 }
 
 func (x *ListGatewaysResponse) GetGateways() []*Gateway {
@@ -16477,7 +16636,7 @@ type Gateway struct {
 
 func (x *Gateway) Reset() {
 	*x = Gateway{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[218]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[221]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16489,7 +16648,7 @@ func (x *Gateway) String() string {
 func (*Gateway) ProtoMessage() {}
 
 func (x *Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[218]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[221]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16502,7 +16661,7 @@ func (x *Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gateway.ProtoReflect.Descriptor instead.
 func (*Gateway) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{218}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{221}
 }
 
 func (x *Gateway) GetNode() string {
@@ -16548,7 +16707,7 @@ type DeclareLostRequest struct {
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[219]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[222]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16560,7 +16719,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[219]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[222]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16573,7 +16732,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{219}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{222}
 }
 
 func (x *DeclareLostRequest) GetTarget() string {
@@ -16641,7 +16800,7 @@ type DeclareLostResponse struct {
 
 func (x *DeclareLostResponse) Reset() {
 	*x = DeclareLostResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[220]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[223]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16653,7 +16812,7 @@ func (x *DeclareLostResponse) String() string {
 func (*DeclareLostResponse) ProtoMessage() {}
 
 func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[220]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[223]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16666,7 +16825,7 @@ func (x *DeclareLostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostResponse.ProtoReflect.Descriptor instead.
 func (*DeclareLostResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{220}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{223}
 }
 
 func (x *DeclareLostResponse) GetConsequences() []string {
@@ -16725,14 +16884,16 @@ type LostDesktop struct {
 	// The nodes that are away from the site whose ledger has forgotten it, and may have its disk. The same holds for these.
 	AbsentNodes []string `protobuf:"bytes,10,rep,name=absent_nodes,json=absentNodes,proto3" json:"absent_nodes,omitempty"`
 	// The latest that a node which answers has, if any. Only a plan has it.
-	Snapshot      *Snapshot `protobuf:"bytes,410,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Snapshot *Snapshot `protobuf:"bytes,410,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// The nodes that did not answer, and may have a later checkpoint or snapshot. Only a plan has them.
+	UnheardNodes  []string `protobuf:"bytes,411,rep,name=unheard_nodes,json=unheardNodes,proto3" json:"unheard_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LostDesktop) Reset() {
 	*x = LostDesktop{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[221]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[224]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16744,7 +16905,7 @@ func (x *LostDesktop) String() string {
 func (*LostDesktop) ProtoMessage() {}
 
 func (x *LostDesktop) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[221]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[224]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16757,7 +16918,7 @@ func (x *LostDesktop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostDesktop.ProtoReflect.Descriptor instead.
 func (*LostDesktop) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{221}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{224}
 }
 
 func (x *LostDesktop) GetName() string {
@@ -16837,6 +16998,13 @@ func (x *LostDesktop) GetSnapshot() *Snapshot {
 	return nil
 }
 
+func (x *LostDesktop) GetUnheardNodes() []string {
+	if x != nil {
+		return x.UnheardNodes
+	}
+	return nil
+}
+
 // A desktop's disk as it was at one moment, which one node of a standby has kept.
 type Checkpoint struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -16864,7 +17032,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[222]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[225]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16876,7 +17044,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[222]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[225]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -16889,7 +17057,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{222}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{225}
 }
 
 func (x *Checkpoint) GetDesktop() string {
@@ -16978,7 +17146,7 @@ type ListCheckpointsRequest struct {
 
 func (x *ListCheckpointsRequest) Reset() {
 	*x = ListCheckpointsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[223]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[226]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -16990,7 +17158,7 @@ func (x *ListCheckpointsRequest) String() string {
 func (*ListCheckpointsRequest) ProtoMessage() {}
 
 func (x *ListCheckpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[223]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[226]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17003,7 +17171,7 @@ func (x *ListCheckpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCheckpointsRequest.ProtoReflect.Descriptor instead.
 func (*ListCheckpointsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{223}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{226}
 }
 
 func (x *ListCheckpointsRequest) GetNames() []string {
@@ -17023,7 +17191,7 @@ type ListCheckpointsResponse struct {
 
 func (x *ListCheckpointsResponse) Reset() {
 	*x = ListCheckpointsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[224]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[227]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17035,7 +17203,7 @@ func (x *ListCheckpointsResponse) String() string {
 func (*ListCheckpointsResponse) ProtoMessage() {}
 
 func (x *ListCheckpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[224]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[227]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17048,7 +17216,7 @@ func (x *ListCheckpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCheckpointsResponse.ProtoReflect.Descriptor instead.
 func (*ListCheckpointsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{224}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{227}
 }
 
 func (x *ListCheckpointsResponse) GetCheckpoints() []*Checkpoint {
@@ -17082,7 +17250,7 @@ type LatestSnapshot struct {
 
 func (x *LatestSnapshot) Reset() {
 	*x = LatestSnapshot{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[225]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[228]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17094,7 +17262,7 @@ func (x *LatestSnapshot) String() string {
 func (*LatestSnapshot) ProtoMessage() {}
 
 func (x *LatestSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[225]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[228]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17107,7 +17275,7 @@ func (x *LatestSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatestSnapshot.ProtoReflect.Descriptor instead.
 func (*LatestSnapshot) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{225}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{228}
 }
 
 func (x *LatestSnapshot) GetDesktopId() string {
@@ -17157,7 +17325,7 @@ type ListLostDesktopsRequest struct {
 
 func (x *ListLostDesktopsRequest) Reset() {
 	*x = ListLostDesktopsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[226]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[229]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17169,7 +17337,7 @@ func (x *ListLostDesktopsRequest) String() string {
 func (*ListLostDesktopsRequest) ProtoMessage() {}
 
 func (x *ListLostDesktopsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[226]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[229]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17182,7 +17350,7 @@ func (x *ListLostDesktopsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLostDesktopsRequest.ProtoReflect.Descriptor instead.
 func (*ListLostDesktopsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{226}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{229}
 }
 
 func (x *ListLostDesktopsRequest) GetSite() string {
@@ -17214,7 +17382,7 @@ type ListLostDesktopsResponse struct {
 
 func (x *ListLostDesktopsResponse) Reset() {
 	*x = ListLostDesktopsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[227]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[230]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17226,7 +17394,7 @@ func (x *ListLostDesktopsResponse) String() string {
 func (*ListLostDesktopsResponse) ProtoMessage() {}
 
 func (x *ListLostDesktopsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[227]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[230]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17239,7 +17407,7 @@ func (x *ListLostDesktopsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLostDesktopsResponse.ProtoReflect.Descriptor instead.
 func (*ListLostDesktopsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{227}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{230}
 }
 
 func (x *ListLostDesktopsResponse) GetDesktops() []*LostDesktop {
@@ -17286,7 +17454,7 @@ type RecoverDesktopRequest struct {
 
 func (x *RecoverDesktopRequest) Reset() {
 	*x = RecoverDesktopRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[228]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[231]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17298,7 +17466,7 @@ func (x *RecoverDesktopRequest) String() string {
 func (*RecoverDesktopRequest) ProtoMessage() {}
 
 func (x *RecoverDesktopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[228]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[231]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17311,7 +17479,7 @@ func (x *RecoverDesktopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverDesktopRequest.ProtoReflect.Descriptor instead.
 func (*RecoverDesktopRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{228}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{231}
 }
 
 func (x *RecoverDesktopRequest) GetDesktop() *LostDesktop {
@@ -17352,7 +17520,7 @@ type RecoverDesktopResponse struct {
 
 func (x *RecoverDesktopResponse) Reset() {
 	*x = RecoverDesktopResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[229]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[232]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17364,7 +17532,7 @@ func (x *RecoverDesktopResponse) String() string {
 func (*RecoverDesktopResponse) ProtoMessage() {}
 
 func (x *RecoverDesktopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[229]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[232]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17377,7 +17545,7 @@ func (x *RecoverDesktopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverDesktopResponse.ProtoReflect.Descriptor instead.
 func (*RecoverDesktopResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{229}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{232}
 }
 
 func (x *RecoverDesktopResponse) GetDesktop() *Desktop {
@@ -17398,7 +17566,7 @@ type PlanCopyRequest struct {
 
 func (x *PlanCopyRequest) Reset() {
 	*x = PlanCopyRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[230]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[233]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17410,7 +17578,7 @@ func (x *PlanCopyRequest) String() string {
 func (*PlanCopyRequest) ProtoMessage() {}
 
 func (x *PlanCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[230]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[233]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17423,7 +17591,7 @@ func (x *PlanCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanCopyRequest.ProtoReflect.Descriptor instead.
 func (*PlanCopyRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{230}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{233}
 }
 
 func (x *PlanCopyRequest) GetName() string {
@@ -17449,7 +17617,7 @@ type PlanCopyResponse struct {
 
 func (x *PlanCopyResponse) Reset() {
 	*x = PlanCopyResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[231]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[234]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17461,7 +17629,7 @@ func (x *PlanCopyResponse) String() string {
 func (*PlanCopyResponse) ProtoMessage() {}
 
 func (x *PlanCopyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[231]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[234]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17474,7 +17642,7 @@ func (x *PlanCopyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanCopyResponse.ProtoReflect.Descriptor instead.
 func (*PlanCopyResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{231}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{234}
 }
 
 func (x *PlanCopyResponse) GetDesktop() *LostDesktop {
@@ -17498,7 +17666,7 @@ type CopyCheckpointRequest struct {
 
 func (x *CopyCheckpointRequest) Reset() {
 	*x = CopyCheckpointRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[232]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[235]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17510,7 +17678,7 @@ func (x *CopyCheckpointRequest) String() string {
 func (*CopyCheckpointRequest) ProtoMessage() {}
 
 func (x *CopyCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[232]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[235]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17523,7 +17691,7 @@ func (x *CopyCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CopyCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{232}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{235}
 }
 
 func (x *CopyCheckpointRequest) GetCheckpoint() *Checkpoint {
@@ -17557,7 +17725,7 @@ type CopyCheckpointResponse struct {
 
 func (x *CopyCheckpointResponse) Reset() {
 	*x = CopyCheckpointResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[233]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[236]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17569,7 +17737,7 @@ func (x *CopyCheckpointResponse) String() string {
 func (*CopyCheckpointResponse) ProtoMessage() {}
 
 func (x *CopyCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[233]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[236]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17582,7 +17750,7 @@ func (x *CopyCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*CopyCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{233}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{236}
 }
 
 func (x *CopyCheckpointResponse) GetCreate() *CreateDesktopRequest {
@@ -17605,7 +17773,7 @@ type Recoveries struct {
 
 func (x *Recoveries) Reset() {
 	*x = Recoveries{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[234]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[237]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17617,7 +17785,7 @@ func (x *Recoveries) String() string {
 func (*Recoveries) ProtoMessage() {}
 
 func (x *Recoveries) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[234]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[237]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17630,7 +17798,7 @@ func (x *Recoveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recoveries.ProtoReflect.Descriptor instead.
 func (*Recoveries) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{234}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{237}
 }
 
 func (x *Recoveries) GetRecoveries() []*Recoveries_Recovery {
@@ -17664,7 +17832,7 @@ type RecordSightingsRequest struct {
 
 func (x *RecordSightingsRequest) Reset() {
 	*x = RecordSightingsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[235]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[238]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17676,7 +17844,7 @@ func (x *RecordSightingsRequest) String() string {
 func (*RecordSightingsRequest) ProtoMessage() {}
 
 func (x *RecordSightingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[235]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[238]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17689,7 +17857,7 @@ func (x *RecordSightingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordSightingsRequest.ProtoReflect.Descriptor instead.
 func (*RecordSightingsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{235}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{238}
 }
 
 func (x *RecordSightingsRequest) GetSite() string {
@@ -17714,7 +17882,7 @@ type RecordSightingsResponse struct {
 
 func (x *RecordSightingsResponse) Reset() {
 	*x = RecordSightingsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[236]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[239]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17726,7 +17894,7 @@ func (x *RecordSightingsResponse) String() string {
 func (*RecordSightingsResponse) ProtoMessage() {}
 
 func (x *RecordSightingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[236]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[239]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17739,7 +17907,7 @@ func (x *RecordSightingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordSightingsResponse.ProtoReflect.Descriptor instead.
 func (*RecordSightingsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{236}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{239}
 }
 
 // What one site knows of a name.
@@ -17759,7 +17927,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[237]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[240]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17771,7 +17939,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[237]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[240]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17784,7 +17952,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{237}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{240}
 }
 
 func (x *Sighting) GetDesktop() *LostDesktop {
@@ -17835,7 +18003,7 @@ type ListSightingsRequest struct {
 
 func (x *ListSightingsRequest) Reset() {
 	*x = ListSightingsRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[238]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[241]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17847,7 +18015,7 @@ func (x *ListSightingsRequest) String() string {
 func (*ListSightingsRequest) ProtoMessage() {}
 
 func (x *ListSightingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[238]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[241]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17860,7 +18028,7 @@ func (x *ListSightingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSightingsRequest.ProtoReflect.Descriptor instead.
 func (*ListSightingsRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{238}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{241}
 }
 
 func (x *ListSightingsRequest) GetSite() string {
@@ -17893,7 +18061,7 @@ type ListSightingsResponse struct {
 
 func (x *ListSightingsResponse) Reset() {
 	*x = ListSightingsResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[239]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[242]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17905,7 +18073,7 @@ func (x *ListSightingsResponse) String() string {
 func (*ListSightingsResponse) ProtoMessage() {}
 
 func (x *ListSightingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[239]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[242]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17918,7 +18086,7 @@ func (x *ListSightingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSightingsResponse.ProtoReflect.Descriptor instead.
 func (*ListSightingsResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{239}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{242}
 }
 
 func (x *ListSightingsResponse) GetSightings() []*Sighting {
@@ -17951,7 +18119,7 @@ type RecoverSiteRequest struct {
 
 func (x *RecoverSiteRequest) Reset() {
 	*x = RecoverSiteRequest{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[240]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[243]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -17963,7 +18131,7 @@ func (x *RecoverSiteRequest) String() string {
 func (*RecoverSiteRequest) ProtoMessage() {}
 
 func (x *RecoverSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[240]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[243]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -17976,7 +18144,7 @@ func (x *RecoverSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverSiteRequest.ProtoReflect.Descriptor instead.
 func (*RecoverSiteRequest) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{240}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{243}
 }
 
 func (x *RecoverSiteRequest) GetConfirm() bool {
@@ -18039,7 +18207,7 @@ type RecoverSiteResponse struct {
 
 func (x *RecoverSiteResponse) Reset() {
 	*x = RecoverSiteResponse{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[241]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[244]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -18051,7 +18219,7 @@ func (x *RecoverSiteResponse) String() string {
 func (*RecoverSiteResponse) ProtoMessage() {}
 
 func (x *RecoverSiteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[241]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[244]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -18064,7 +18232,7 @@ func (x *RecoverSiteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverSiteResponse.ProtoReflect.Descriptor instead.
 func (*RecoverSiteResponse) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{241}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{244}
 }
 
 func (x *RecoverSiteResponse) GetConsequences() []string {
@@ -18096,7 +18264,7 @@ type OffsiteReport_Entry struct {
 
 func (x *OffsiteReport_Entry) Reset() {
 	*x = OffsiteReport_Entry{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[242]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[245]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -18108,7 +18276,7 @@ func (x *OffsiteReport_Entry) String() string {
 func (*OffsiteReport_Entry) ProtoMessage() {}
 
 func (x *OffsiteReport_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[242]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[245]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -18177,7 +18345,7 @@ type ListLayersResponse_Holding struct {
 
 func (x *ListLayersResponse_Holding) Reset() {
 	*x = ListLayersResponse_Holding{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[246]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[249]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -18189,7 +18357,7 @@ func (x *ListLayersResponse_Holding) String() string {
 func (*ListLayersResponse_Holding) ProtoMessage() {}
 
 func (x *ListLayersResponse_Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[246]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[249]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -18234,7 +18402,7 @@ type ListLayersResponse_Use struct {
 
 func (x *ListLayersResponse_Use) Reset() {
 	*x = ListLayersResponse_Use{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[247]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[250]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -18246,7 +18414,7 @@ func (x *ListLayersResponse_Use) String() string {
 func (*ListLayersResponse_Use) ProtoMessage() {}
 
 func (x *ListLayersResponse_Use) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[247]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[250]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -18313,7 +18481,7 @@ type ImportImageRequest_Header struct {
 
 func (x *ImportImageRequest_Header) Reset() {
 	*x = ImportImageRequest_Header{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[248]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[251]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -18325,7 +18493,7 @@ func (x *ImportImageRequest_Header) String() string {
 func (*ImportImageRequest_Header) ProtoMessage() {}
 
 func (x *ImportImageRequest_Header) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[248]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[251]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -18388,7 +18556,7 @@ type ImportImageRequest_Extent struct {
 
 func (x *ImportImageRequest_Extent) Reset() {
 	*x = ImportImageRequest_Extent{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[249]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[252]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -18400,7 +18568,7 @@ func (x *ImportImageRequest_Extent) String() string {
 func (*ImportImageRequest_Extent) ProtoMessage() {}
 
 func (x *ImportImageRequest_Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[249]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[252]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -18449,7 +18617,7 @@ type Readiness_Trip struct {
 
 func (x *Readiness_Trip) Reset() {
 	*x = Readiness_Trip{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[252]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[255]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -18461,7 +18629,7 @@ func (x *Readiness_Trip) String() string {
 func (*Readiness_Trip) ProtoMessage() {}
 
 func (x *Readiness_Trip) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[252]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[255]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -18545,7 +18713,7 @@ type Readiness_Site struct {
 
 func (x *Readiness_Site) Reset() {
 	*x = Readiness_Site{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[253]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[256]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -18557,7 +18725,7 @@ func (x *Readiness_Site) String() string {
 func (*Readiness_Site) ProtoMessage() {}
 
 func (x *Readiness_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[253]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[256]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -18632,7 +18800,7 @@ type Readiness_Reason struct {
 
 func (x *Readiness_Reason) Reset() {
 	*x = Readiness_Reason{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[254]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[257]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -18644,7 +18812,7 @@ func (x *Readiness_Reason) String() string {
 func (*Readiness_Reason) ProtoMessage() {}
 
 func (x *Readiness_Reason) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[254]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[257]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -18674,6 +18842,78 @@ func (x *Readiness_Reason) GetDesktops() uint32 {
 	return 0
 }
 
+// A snapshot, or the record of those that have been deleted, which is lasting and has no name.
+type Holdings_Item struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The same for every copy.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Only if it is lasting.
+	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// It stays until it is deleted.
+	Lasting       bool `protobuf:"varint,3,opt,name=lasting,proto3" json:"lasting,omitempty"`
+	Damaged       bool `protobuf:"varint,4,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Holdings_Item) Reset() {
+	*x = Holdings_Item{}
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[258]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Holdings_Item) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Holdings_Item) ProtoMessage() {}
+
+func (x *Holdings_Item) ProtoReflect() protoreflect.Message {
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[258]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Holdings_Item.ProtoReflect.Descriptor instead.
+func (*Holdings_Item) Descriptor() ([]byte, []int) {
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{191, 0}
+}
+
+func (x *Holdings_Item) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Holdings_Item) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Holdings_Item) GetLasting() bool {
+	if x != nil {
+		return x.Lasting
+	}
+	return false
+}
+
+func (x *Holdings_Item) GetDamaged() bool {
+	if x != nil {
+		return x.Damaged
+	}
+	return false
+}
+
 type Recoveries_Recovery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Lost  *LostDesktop           `protobuf:"bytes,1,opt,name=lost,proto3" json:"lost,omitempty"`
@@ -18687,7 +18927,7 @@ type Recoveries_Recovery struct {
 
 func (x *Recoveries_Recovery) Reset() {
 	*x = Recoveries_Recovery{}
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[258]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[262]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -18699,7 +18939,7 @@ func (x *Recoveries_Recovery) String() string {
 func (*Recoveries_Recovery) ProtoMessage() {}
 
 func (x *Recoveries_Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[258]
+	mi := &file_driftdesk_v1_driftdesk_proto_msgTypes[262]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -18712,7 +18952,7 @@ func (x *Recoveries_Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recoveries_Recovery.ProtoReflect.Descriptor instead.
 func (*Recoveries_Recovery) Descriptor() ([]byte, []int) {
-	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{234, 0}
+	return file_driftdesk_v1_driftdesk_proto_rawDescGZIP(), []int{237, 0}
 }
 
 func (x *Recoveries_Recovery) GetLost() *LostDesktop {
@@ -19953,7 +20193,23 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x0fEndDrainRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"\x12\n" +
-	"\x10EndDrainResponse\"D\n" +
+	"\x10EndDrainResponse\"1\n" +
+	"\x13ListHoldingsRequest\x12\x1a\n" +
+	"\bdesktops\x18\x01 \x03(\tR\bdesktops\"i\n" +
+	"\x14ListHoldingsResponse\x122\n" +
+	"\bholdings\x18\x01 \x03(\v2\x16.driftdesk.v1.HoldingsR\bholdings\x12\x1d\n" +
+	"\n" +
+	"hosted_ids\x18\x02 \x03(\tR\thostedIds\"\xd6\x01\n" +
+	"\bHoldings\x12\x18\n" +
+	"\adesktop\x18\x01 \x01(\tR\adesktop\x12\x1d\n" +
+	"\n" +
+	"desktop_id\x18\x02 \x01(\tR\tdesktopId\x121\n" +
+	"\x05items\x18\x03 \x03(\v2\x1b.driftdesk.v1.Holdings.ItemR\x05items\x1a^\n" +
+	"\x04Item\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
+	"\alasting\x18\x03 \x01(\bR\alasting\x12\x18\n" +
+	"\adamaged\x18\x04 \x01(\bR\adamaged\"D\n" +
 	"\x11ListDrainsRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1b\n" +
 	"\tthis_node\x18\x02 \x01(\bR\bthisNode\"\xf4\x01\n" +
@@ -20112,7 +20368,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x125\n" +
 	"\bdesktops\x18\x03 \x03(\v2\x19.driftdesk.v1.LostDesktopR\bdesktops\x12\x14\n" +
 	"\x05risks\x18\x04 \x03(\tR\x05risks\x12\x13\n" +
-	"\x04plan\x18\xd4\x02 \x01(\tR\x04plan\"\xfd\x02\n" +
+	"\x04plan\x18\xd4\x02 \x01(\tR\x04plan\"\xa3\x03\n" +
 	"\vLostDesktop\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
@@ -20126,7 +20382,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"asideNodes\x12!\n" +
 	"\fabsent_nodes\x18\n" +
 	" \x03(\tR\vabsentNodes\x123\n" +
-	"\bsnapshot\x18\x9a\x03 \x01(\v2\x16.driftdesk.v1.SnapshotR\bsnapshot\"\xc1\x02\n" +
+	"\bsnapshot\x18\x9a\x03 \x01(\v2\x16.driftdesk.v1.SnapshotR\bsnapshot\x12$\n" +
+	"\runheard_nodes\x18\x9b\x03 \x03(\tR\funheardNodes\"\xc1\x02\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\adesktop\x18\x01 \x01(\tR\adesktop\x12\x12\n" +
@@ -20285,7 +20542,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x0fMOVE_KIND_AHEAD\x10\x01\x12\x13\n" +
 	"\x0fMOVE_KIND_FOUND\x10\x02\x12\x18\n" +
 	"\x14MOVE_KIND_CORRECTION\x10\x03\x12\x15\n" +
-	"\x11MOVE_KIND_RETREAT\x10\x042\xc0;\n" +
+	"\x11MOVE_KIND_RETREAT\x10\x042\x97<\n" +
 	"\x10DriftdeskService\x12C\n" +
 	"\x06Status\x12\x1b.driftdesk.v1.StatusRequest\x1a\x1c.driftdesk.v1.StatusResponse\x12R\n" +
 	"\vGetRevision\x12 .driftdesk.v1.GetRevisionRequest\x1a!.driftdesk.v1.GetRevisionResponse\x12O\n" +
@@ -20361,7 +20618,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"StartDrain\x12\x1f.driftdesk.v1.StartDrainRequest\x1a .driftdesk.v1.StartDrainResponse\x12I\n" +
 	"\bEndDrain\x12\x1d.driftdesk.v1.EndDrainRequest\x1a\x1e.driftdesk.v1.EndDrainResponse\x12O\n" +
 	"\n" +
-	"ListDrains\x12\x1f.driftdesk.v1.ListDrainsRequest\x1a .driftdesk.v1.ListDrainsResponse\x12O\n" +
+	"ListDrains\x12\x1f.driftdesk.v1.ListDrainsRequest\x1a .driftdesk.v1.ListDrainsResponse\x12U\n" +
+	"\fListHoldings\x12!.driftdesk.v1.ListHoldingsRequest\x1a\".driftdesk.v1.ListHoldingsResponse\x12O\n" +
 	"\n" +
 	"PauseMoves\x12\x1f.driftdesk.v1.PauseMovesRequest\x1a .driftdesk.v1.PauseMovesResponse\x12R\n" +
 	"\vRecordPause\x12 .driftdesk.v1.RecordPauseRequest\x1a!.driftdesk.v1.RecordPauseResponse\x12X\n" +
@@ -20411,7 +20669,7 @@ func file_driftdesk_v1_driftdesk_proto_rawDescGZIP() []byte {
 }
 
 var file_driftdesk_v1_driftdesk_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_driftdesk_v1_driftdesk_proto_msgTypes = make([]protoimpl.MessageInfo, 259)
+var file_driftdesk_v1_driftdesk_proto_msgTypes = make([]protoimpl.MessageInfo, 263)
 var file_driftdesk_v1_driftdesk_proto_goTypes = []any{
 	(MemberState)(0),                   // 0: driftdesk.v1.MemberState
 	(DesktopState)(0),                  // 1: driftdesk.v1.DesktopState
@@ -20610,78 +20868,82 @@ var file_driftdesk_v1_driftdesk_proto_goTypes = []any{
 	(*StartDrainResponse)(nil),         // 194: driftdesk.v1.StartDrainResponse
 	(*EndDrainRequest)(nil),            // 195: driftdesk.v1.EndDrainRequest
 	(*EndDrainResponse)(nil),           // 196: driftdesk.v1.EndDrainResponse
-	(*ListDrainsRequest)(nil),          // 197: driftdesk.v1.ListDrainsRequest
-	(*ListDrainsResponse)(nil),         // 198: driftdesk.v1.ListDrainsResponse
-	(*ListSettingsRequest)(nil),        // 199: driftdesk.v1.ListSettingsRequest
-	(*ListSettingsResponse)(nil),       // 200: driftdesk.v1.ListSettingsResponse
-	(*SiteSettings)(nil),               // 201: driftdesk.v1.SiteSettings
-	(*Setting)(nil),                    // 202: driftdesk.v1.Setting
-	(*SettingOrder)(nil),               // 203: driftdesk.v1.SettingOrder
-	(*SetSettingRequest)(nil),          // 204: driftdesk.v1.SetSettingRequest
-	(*SetSettingResponse)(nil),         // 205: driftdesk.v1.SetSettingResponse
-	(*PauseMovesRequest)(nil),          // 206: driftdesk.v1.PauseMovesRequest
-	(*PauseMovesResponse)(nil),         // 207: driftdesk.v1.PauseMovesResponse
-	(*RecordPauseRequest)(nil),         // 208: driftdesk.v1.RecordPauseRequest
-	(*RecordPauseResponse)(nil),        // 209: driftdesk.v1.RecordPauseResponse
-	(*RebalanceSiteRequest)(nil),       // 210: driftdesk.v1.RebalanceSiteRequest
-	(*RebalanceSiteResponse)(nil),      // 211: driftdesk.v1.RebalanceSiteResponse
-	(*AssignDesktopRequest)(nil),       // 212: driftdesk.v1.AssignDesktopRequest
-	(*AssignDesktopResponse)(nil),      // 213: driftdesk.v1.AssignDesktopResponse
-	(*PinDesktopRequest)(nil),          // 214: driftdesk.v1.PinDesktopRequest
-	(*PinDesktopResponse)(nil),         // 215: driftdesk.v1.PinDesktopResponse
-	(*IssueTokenRequest)(nil),          // 216: driftdesk.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),         // 217: driftdesk.v1.IssueTokenResponse
-	(*ListTokensRequest)(nil),          // 218: driftdesk.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),         // 219: driftdesk.v1.ListTokensResponse
-	(*RevokeTokensRequest)(nil),        // 220: driftdesk.v1.RevokeTokensRequest
-	(*RevokeTokensResponse)(nil),       // 221: driftdesk.v1.RevokeTokensResponse
-	(*RecordRevocationRequest)(nil),    // 222: driftdesk.v1.RecordRevocationRequest
-	(*RecordRevocationResponse)(nil),   // 223: driftdesk.v1.RecordRevocationResponse
-	(*ListGatewaysRequest)(nil),        // 224: driftdesk.v1.ListGatewaysRequest
-	(*ListGatewaysResponse)(nil),       // 225: driftdesk.v1.ListGatewaysResponse
-	(*Gateway)(nil),                    // 226: driftdesk.v1.Gateway
-	(*DeclareLostRequest)(nil),         // 227: driftdesk.v1.DeclareLostRequest
-	(*DeclareLostResponse)(nil),        // 228: driftdesk.v1.DeclareLostResponse
-	(*LostDesktop)(nil),                // 229: driftdesk.v1.LostDesktop
-	(*Checkpoint)(nil),                 // 230: driftdesk.v1.Checkpoint
-	(*ListCheckpointsRequest)(nil),     // 231: driftdesk.v1.ListCheckpointsRequest
-	(*ListCheckpointsResponse)(nil),    // 232: driftdesk.v1.ListCheckpointsResponse
-	(*LatestSnapshot)(nil),             // 233: driftdesk.v1.LatestSnapshot
-	(*ListLostDesktopsRequest)(nil),    // 234: driftdesk.v1.ListLostDesktopsRequest
-	(*ListLostDesktopsResponse)(nil),   // 235: driftdesk.v1.ListLostDesktopsResponse
-	(*RecoverDesktopRequest)(nil),      // 236: driftdesk.v1.RecoverDesktopRequest
-	(*RecoverDesktopResponse)(nil),     // 237: driftdesk.v1.RecoverDesktopResponse
-	(*PlanCopyRequest)(nil),            // 238: driftdesk.v1.PlanCopyRequest
-	(*PlanCopyResponse)(nil),           // 239: driftdesk.v1.PlanCopyResponse
-	(*CopyCheckpointRequest)(nil),      // 240: driftdesk.v1.CopyCheckpointRequest
-	(*CopyCheckpointResponse)(nil),     // 241: driftdesk.v1.CopyCheckpointResponse
-	(*Recoveries)(nil),                 // 242: driftdesk.v1.Recoveries
-	(*RecordSightingsRequest)(nil),     // 243: driftdesk.v1.RecordSightingsRequest
-	(*RecordSightingsResponse)(nil),    // 244: driftdesk.v1.RecordSightingsResponse
-	(*Sighting)(nil),                   // 245: driftdesk.v1.Sighting
-	(*ListSightingsRequest)(nil),       // 246: driftdesk.v1.ListSightingsRequest
-	(*ListSightingsResponse)(nil),      // 247: driftdesk.v1.ListSightingsResponse
-	(*RecoverSiteRequest)(nil),         // 248: driftdesk.v1.RecoverSiteRequest
-	(*RecoverSiteResponse)(nil),        // 249: driftdesk.v1.RecoverSiteResponse
-	(*OffsiteReport_Entry)(nil),        // 250: driftdesk.v1.OffsiteReport.Entry
-	nil,                                // 251: driftdesk.v1.LinkLoad.FromSitesEntry
-	nil,                                // 252: driftdesk.v1.DesktopMeasures.LackingBytesEntry
-	nil,                                // 253: driftdesk.v1.ForecastRushRequest.LinkMbitEntry
-	(*ListLayersResponse_Holding)(nil), // 254: driftdesk.v1.ListLayersResponse.Holding
-	(*ListLayersResponse_Use)(nil),     // 255: driftdesk.v1.ListLayersResponse.Use
-	(*ImportImageRequest_Header)(nil),  // 256: driftdesk.v1.ImportImageRequest.Header
-	(*ImportImageRequest_Extent)(nil),  // 257: driftdesk.v1.ImportImageRequest.Extent
-	nil,                                // 258: driftdesk.v1.ListDesktopsResponse.UserSitesEntry
-	nil,                                // 259: driftdesk.v1.ListDesktopsResponse.UserSequelsEntry
-	(*Readiness_Trip)(nil),             // 260: driftdesk.v1.Readiness.Trip
-	(*Readiness_Site)(nil),             // 261: driftdesk.v1.Readiness.Site
-	(*Readiness_Reason)(nil),           // 262: driftdesk.v1.Readiness.Reason
-	nil,                                // 263: driftdesk.v1.Setting.DifferingFilesEntry
-	nil,                                // 264: driftdesk.v1.IssueTokenResponse.RevisionsEntry
-	nil,                                // 265: driftdesk.v1.RecordRevocationRequest.EndorsementsEntry
-	(*Recoveries_Recovery)(nil),        // 266: driftdesk.v1.Recoveries.Recovery
-	(*durationpb.Duration)(nil),        // 267: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),      // 268: google.protobuf.Timestamp
+	(*ListHoldingsRequest)(nil),        // 197: driftdesk.v1.ListHoldingsRequest
+	(*ListHoldingsResponse)(nil),       // 198: driftdesk.v1.ListHoldingsResponse
+	(*Holdings)(nil),                   // 199: driftdesk.v1.Holdings
+	(*ListDrainsRequest)(nil),          // 200: driftdesk.v1.ListDrainsRequest
+	(*ListDrainsResponse)(nil),         // 201: driftdesk.v1.ListDrainsResponse
+	(*ListSettingsRequest)(nil),        // 202: driftdesk.v1.ListSettingsRequest
+	(*ListSettingsResponse)(nil),       // 203: driftdesk.v1.ListSettingsResponse
+	(*SiteSettings)(nil),               // 204: driftdesk.v1.SiteSettings
+	(*Setting)(nil),                    // 205: driftdesk.v1.Setting
+	(*SettingOrder)(nil),               // 206: driftdesk.v1.SettingOrder
+	(*SetSettingRequest)(nil),          // 207: driftdesk.v1.SetSettingRequest
+	(*SetSettingResponse)(nil),         // 208: driftdesk.v1.SetSettingResponse
+	(*PauseMovesRequest)(nil),          // 209: driftdesk.v1.PauseMovesRequest
+	(*PauseMovesResponse)(nil),         // 210: driftdesk.v1.PauseMovesResponse
+	(*RecordPauseRequest)(nil),         // 211: driftdesk.v1.RecordPauseRequest
+	(*RecordPauseResponse)(nil),        // 212: driftdesk.v1.RecordPauseResponse
+	(*RebalanceSiteRequest)(nil),       // 213: driftdesk.v1.RebalanceSiteRequest
+	(*RebalanceSiteResponse)(nil),      // 214: driftdesk.v1.RebalanceSiteResponse
+	(*AssignDesktopRequest)(nil),       // 215: driftdesk.v1.AssignDesktopRequest
+	(*AssignDesktopResponse)(nil),      // 216: driftdesk.v1.AssignDesktopResponse
+	(*PinDesktopRequest)(nil),          // 217: driftdesk.v1.PinDesktopRequest
+	(*PinDesktopResponse)(nil),         // 218: driftdesk.v1.PinDesktopResponse
+	(*IssueTokenRequest)(nil),          // 219: driftdesk.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),         // 220: driftdesk.v1.IssueTokenResponse
+	(*ListTokensRequest)(nil),          // 221: driftdesk.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),         // 222: driftdesk.v1.ListTokensResponse
+	(*RevokeTokensRequest)(nil),        // 223: driftdesk.v1.RevokeTokensRequest
+	(*RevokeTokensResponse)(nil),       // 224: driftdesk.v1.RevokeTokensResponse
+	(*RecordRevocationRequest)(nil),    // 225: driftdesk.v1.RecordRevocationRequest
+	(*RecordRevocationResponse)(nil),   // 226: driftdesk.v1.RecordRevocationResponse
+	(*ListGatewaysRequest)(nil),        // 227: driftdesk.v1.ListGatewaysRequest
+	(*ListGatewaysResponse)(nil),       // 228: driftdesk.v1.ListGatewaysResponse
+	(*Gateway)(nil),                    // 229: driftdesk.v1.Gateway
+	(*DeclareLostRequest)(nil),         // 230: driftdesk.v1.DeclareLostRequest
+	(*DeclareLostResponse)(nil),        // 231: driftdesk.v1.DeclareLostResponse
+	(*LostDesktop)(nil),                // 232: driftdesk.v1.LostDesktop
+	(*Checkpoint)(nil),                 // 233: driftdesk.v1.Checkpoint
+	(*ListCheckpointsRequest)(nil),     // 234: driftdesk.v1.ListCheckpointsRequest
+	(*ListCheckpointsResponse)(nil),    // 235: driftdesk.v1.ListCheckpointsResponse
+	(*LatestSnapshot)(nil),             // 236: driftdesk.v1.LatestSnapshot
+	(*ListLostDesktopsRequest)(nil),    // 237: driftdesk.v1.ListLostDesktopsRequest
+	(*ListLostDesktopsResponse)(nil),   // 238: driftdesk.v1.ListLostDesktopsResponse
+	(*RecoverDesktopRequest)(nil),      // 239: driftdesk.v1.RecoverDesktopRequest
+	(*RecoverDesktopResponse)(nil),     // 240: driftdesk.v1.RecoverDesktopResponse
+	(*PlanCopyRequest)(nil),            // 241: driftdesk.v1.PlanCopyRequest
+	(*PlanCopyResponse)(nil),           // 242: driftdesk.v1.PlanCopyResponse
+	(*CopyCheckpointRequest)(nil),      // 243: driftdesk.v1.CopyCheckpointRequest
+	(*CopyCheckpointResponse)(nil),     // 244: driftdesk.v1.CopyCheckpointResponse
+	(*Recoveries)(nil),                 // 245: driftdesk.v1.Recoveries
+	(*RecordSightingsRequest)(nil),     // 246: driftdesk.v1.RecordSightingsRequest
+	(*RecordSightingsResponse)(nil),    // 247: driftdesk.v1.RecordSightingsResponse
+	(*Sighting)(nil),                   // 248: driftdesk.v1.Sighting
+	(*ListSightingsRequest)(nil),       // 249: driftdesk.v1.ListSightingsRequest
+	(*ListSightingsResponse)(nil),      // 250: driftdesk.v1.ListSightingsResponse
+	(*RecoverSiteRequest)(nil),         // 251: driftdesk.v1.RecoverSiteRequest
+	(*RecoverSiteResponse)(nil),        // 252: driftdesk.v1.RecoverSiteResponse
+	(*OffsiteReport_Entry)(nil),        // 253: driftdesk.v1.OffsiteReport.Entry
+	nil,                                // 254: driftdesk.v1.LinkLoad.FromSitesEntry
+	nil,                                // 255: driftdesk.v1.DesktopMeasures.LackingBytesEntry
+	nil,                                // 256: driftdesk.v1.ForecastRushRequest.LinkMbitEntry
+	(*ListLayersResponse_Holding)(nil), // 257: driftdesk.v1.ListLayersResponse.Holding
+	(*ListLayersResponse_Use)(nil),     // 258: driftdesk.v1.ListLayersResponse.Use
+	(*ImportImageRequest_Header)(nil),  // 259: driftdesk.v1.ImportImageRequest.Header
+	(*ImportImageRequest_Extent)(nil),  // 260: driftdesk.v1.ImportImageRequest.Extent
+	nil,                                // 261: driftdesk.v1.ListDesktopsResponse.UserSitesEntry
+	nil,                                // 262: driftdesk.v1.ListDesktopsResponse.UserSequelsEntry
+	(*Readiness_Trip)(nil),             // 263: driftdesk.v1.Readiness.Trip
+	(*Readiness_Site)(nil),             // 264: driftdesk.v1.Readiness.Site
+	(*Readiness_Reason)(nil),           // 265: driftdesk.v1.Readiness.Reason
+	(*Holdings_Item)(nil),              // 266: driftdesk.v1.Holdings.Item
+	nil,                                // 267: driftdesk.v1.Setting.DifferingFilesEntry
+	nil,                                // 268: driftdesk.v1.IssueTokenResponse.RevisionsEntry
+	nil,                                // 269: driftdesk.v1.RecordRevocationRequest.EndorsementsEntry
+	(*Recoveries_Recovery)(nil),        // 270: driftdesk.v1.Recoveries.Recovery
+	(*durationpb.Duration)(nil),        // 271: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),      // 272: google.protobuf.Timestamp
 }
 var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	13,  // 0: driftdesk.v1.Site.nodes:type_name -> driftdesk.v1.Node
@@ -20689,20 +20951,20 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	45,  // 2: driftdesk.v1.Site.out:type_name -> driftdesk.v1.LinkLoad
 	45,  // 3: driftdesk.v1.Site.in:type_name -> driftdesk.v1.LinkLoad
 	10,  // 4: driftdesk.v1.Site.offsite:type_name -> driftdesk.v1.OffsiteCopies
-	267, // 5: driftdesk.v1.OffsiteCopies.goal:type_name -> google.protobuf.Duration
-	267, // 6: driftdesk.v1.OffsiteCopies.oldest:type_name -> google.protobuf.Duration
-	268, // 7: driftdesk.v1.OffsiteCopy.as_of:type_name -> google.protobuf.Timestamp
-	268, // 8: driftdesk.v1.OffsiteCopy.none_since:type_name -> google.protobuf.Timestamp
-	250, // 9: driftdesk.v1.OffsiteReport.desktops:type_name -> driftdesk.v1.OffsiteReport.Entry
+	271, // 5: driftdesk.v1.OffsiteCopies.goal:type_name -> google.protobuf.Duration
+	271, // 6: driftdesk.v1.OffsiteCopies.oldest:type_name -> google.protobuf.Duration
+	272, // 7: driftdesk.v1.OffsiteCopy.as_of:type_name -> google.protobuf.Timestamp
+	272, // 8: driftdesk.v1.OffsiteCopy.none_since:type_name -> google.protobuf.Timestamp
+	253, // 9: driftdesk.v1.OffsiteReport.desktops:type_name -> driftdesk.v1.OffsiteReport.Entry
 	0,   // 10: driftdesk.v1.Member.state:type_name -> driftdesk.v1.MemberState
-	268, // 11: driftdesk.v1.Member.joined:type_name -> google.protobuf.Timestamp
+	272, // 11: driftdesk.v1.Member.joined:type_name -> google.protobuf.Timestamp
 	14,  // 12: driftdesk.v1.ListMembersResponse.members:type_name -> driftdesk.v1.Member
-	267, // 13: driftdesk.v1.InviteNodeRequest.life:type_name -> google.protobuf.Duration
-	268, // 14: driftdesk.v1.InviteNodeResponse.expires:type_name -> google.protobuf.Timestamp
+	271, // 13: driftdesk.v1.InviteNodeRequest.life:type_name -> google.protobuf.Duration
+	272, // 14: driftdesk.v1.InviteNodeResponse.expires:type_name -> google.protobuf.Timestamp
 	2,   // 15: driftdesk.v1.Credential.state:type_name -> driftdesk.v1.TokenState
-	268, // 16: driftdesk.v1.Credential.issued:type_name -> google.protobuf.Timestamp
-	268, // 17: driftdesk.v1.Credential.expires:type_name -> google.protobuf.Timestamp
-	268, // 18: driftdesk.v1.IssueCredentialRequest.expires:type_name -> google.protobuf.Timestamp
+	272, // 16: driftdesk.v1.Credential.issued:type_name -> google.protobuf.Timestamp
+	272, // 17: driftdesk.v1.Credential.expires:type_name -> google.protobuf.Timestamp
+	272, // 18: driftdesk.v1.IssueCredentialRequest.expires:type_name -> google.protobuf.Timestamp
 	25,  // 19: driftdesk.v1.IssueCredentialResponse.credential:type_name -> driftdesk.v1.Credential
 	25,  // 20: driftdesk.v1.ListCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
 	25,  // 21: driftdesk.v1.RevokeCredentialsResponse.credentials:type_name -> driftdesk.v1.Credential
@@ -20711,53 +20973,53 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	39,  // 24: driftdesk.v1.Desktop.stalls:type_name -> driftdesk.v1.Stall
 	38,  // 25: driftdesk.v1.Desktop.tokens:type_name -> driftdesk.v1.Token
 	37,  // 26: driftdesk.v1.Desktop.pin:type_name -> driftdesk.v1.Pin
-	267, // 27: driftdesk.v1.Desktop.leaves_home:type_name -> google.protobuf.Duration
-	267, // 28: driftdesk.v1.Desktop.leaves_work:type_name -> google.protobuf.Duration
+	271, // 27: driftdesk.v1.Desktop.leaves_home:type_name -> google.protobuf.Duration
+	271, // 28: driftdesk.v1.Desktop.leaves_work:type_name -> google.protobuf.Duration
 	146, // 29: driftdesk.v1.Desktop.usual_days:type_name -> driftdesk.v1.Weekdays
 	149, // 30: driftdesk.v1.Desktop.bookings:type_name -> driftdesk.v1.Booking
 	152, // 31: driftdesk.v1.Desktop.expected_reboot:type_name -> driftdesk.v1.Span
-	268, // 32: driftdesk.v1.Desktop.came_ahead:type_name -> google.protobuf.Timestamp
+	272, // 32: driftdesk.v1.Desktop.came_ahead:type_name -> google.protobuf.Timestamp
 	147, // 33: driftdesk.v1.Desktop.outlook:type_name -> driftdesk.v1.Outlook
 	35,  // 34: driftdesk.v1.Desktop.deletion:type_name -> driftdesk.v1.Deletion
-	268, // 35: driftdesk.v1.Desktop.fails_over:type_name -> google.protobuf.Timestamp
+	272, // 35: driftdesk.v1.Desktop.fails_over:type_name -> google.protobuf.Timestamp
 	34,  // 36: driftdesk.v1.Desktop.held_flows:type_name -> driftdesk.v1.HeldFlow
 	11,  // 37: driftdesk.v1.Desktop.offsite:type_name -> driftdesk.v1.OffsiteCopy
-	267, // 38: driftdesk.v1.Desktop.sleep_after:type_name -> google.protobuf.Duration
-	268, // 39: driftdesk.v1.Desktop.awake_until:type_name -> google.protobuf.Timestamp
-	268, // 40: driftdesk.v1.Desktop.asleep_since:type_name -> google.protobuf.Timestamp
-	268, // 41: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
-	268, // 42: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
-	268, // 43: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
-	268, // 44: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
+	271, // 38: driftdesk.v1.Desktop.sleep_after:type_name -> google.protobuf.Duration
+	272, // 39: driftdesk.v1.Desktop.awake_until:type_name -> google.protobuf.Timestamp
+	272, // 40: driftdesk.v1.Desktop.asleep_since:type_name -> google.protobuf.Timestamp
+	272, // 41: driftdesk.v1.Deletion.deleted:type_name -> google.protobuf.Timestamp
+	272, // 42: driftdesk.v1.Deletion.until:type_name -> google.protobuf.Timestamp
+	272, // 43: driftdesk.v1.Erasure.since:type_name -> google.protobuf.Timestamp
+	272, // 44: driftdesk.v1.Pin.since:type_name -> google.protobuf.Timestamp
 	2,   // 45: driftdesk.v1.Token.state:type_name -> driftdesk.v1.TokenState
-	268, // 46: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
-	268, // 47: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
-	268, // 48: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
-	267, // 49: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
-	267, // 50: driftdesk.v1.Stall.length_at_most:type_name -> google.protobuf.Duration
+	272, // 46: driftdesk.v1.Token.issued:type_name -> google.protobuf.Timestamp
+	272, // 47: driftdesk.v1.Token.expires:type_name -> google.protobuf.Timestamp
+	272, // 48: driftdesk.v1.Stall.ended:type_name -> google.protobuf.Timestamp
+	271, // 49: driftdesk.v1.Stall.length:type_name -> google.protobuf.Duration
+	271, // 50: driftdesk.v1.Stall.length_at_most:type_name -> google.protobuf.Duration
 	3,   // 51: driftdesk.v1.Move.state:type_name -> driftdesk.v1.MoveState
-	268, // 52: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
-	268, // 53: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
-	267, // 54: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
-	267, // 55: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
+	272, // 52: driftdesk.v1.Move.requested:type_name -> google.protobuf.Timestamp
+	272, // 53: driftdesk.v1.Move.ended:type_name -> google.protobuf.Timestamp
+	271, // 54: driftdesk.v1.Move.forecast_freeze:type_name -> google.protobuf.Duration
+	271, // 55: driftdesk.v1.Move.freeze:type_name -> google.protobuf.Duration
 	81,  // 56: driftdesk.v1.Move.source:type_name -> driftdesk.v1.Checksums
 	81,  // 57: driftdesk.v1.Move.destination:type_name -> driftdesk.v1.Checksums
-	267, // 58: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
+	271, // 58: driftdesk.v1.Move.forecast_arrival:type_name -> google.protobuf.Duration
 	42,  // 59: driftdesk.v1.Move.rounds:type_name -> driftdesk.v1.Round
 	39,  // 60: driftdesk.v1.Move.reboot:type_name -> driftdesk.v1.Stall
-	267, // 61: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
+	271, // 61: driftdesk.v1.Move.took:type_name -> google.protobuf.Duration
 	41,  // 62: driftdesk.v1.Move.time_spent:type_name -> driftdesk.v1.TimeSpent
 	4,   // 63: driftdesk.v1.Move.punctuality:type_name -> driftdesk.v1.Punctuality
 	7,   // 64: driftdesk.v1.Move.kind:type_name -> driftdesk.v1.MoveKind
-	267, // 65: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
-	267, // 66: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
-	267, // 67: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
-	267, // 68: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
+	271, // 65: driftdesk.v1.TimeSpent.queued:type_name -> google.protobuf.Duration
+	271, // 66: driftdesk.v1.TimeSpent.sending:type_name -> google.protobuf.Duration
+	271, // 67: driftdesk.v1.TimeSpent.held:type_name -> google.protobuf.Duration
+	271, // 68: driftdesk.v1.Round.began:type_name -> google.protobuf.Duration
 	8,   // 69: driftdesk.v1.ObserveSiteResponse.site:type_name -> driftdesk.v1.Site
 	45,  // 70: driftdesk.v1.ObserveSiteResponse.out:type_name -> driftdesk.v1.LinkLoad
 	45,  // 71: driftdesk.v1.ObserveSiteResponse.in:type_name -> driftdesk.v1.LinkLoad
 	40,  // 72: driftdesk.v1.ObserveSiteResponse.moves:type_name -> driftdesk.v1.Move
-	251, // 73: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
+	254, // 73: driftdesk.v1.LinkLoad.from_sites:type_name -> driftdesk.v1.LinkLoad.FromSitesEntry
 	44,  // 74: driftdesk.v1.WatchSitesResponse.observations:type_name -> driftdesk.v1.ObserveSiteResponse
 	5,   // 75: driftdesk.v1.SearchDesktopsRequest.filter:type_name -> driftdesk.v1.DesktopFilter
 	50,  // 76: driftdesk.v1.SearchDesktopsResponse.desktops:type_name -> driftdesk.v1.DesktopSummary
@@ -20765,70 +21027,70 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	40,  // 78: driftdesk.v1.DesktopSummary.move:type_name -> driftdesk.v1.Move
 	35,  // 79: driftdesk.v1.DesktopSummary.deletion:type_name -> driftdesk.v1.Deletion
 	11,  // 80: driftdesk.v1.DesktopSummary.offsite:type_name -> driftdesk.v1.OffsiteCopy
-	268, // 81: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
-	268, // 82: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
+	272, // 81: driftdesk.v1.ListMovesRequest.since:type_name -> google.protobuf.Timestamp
+	272, // 82: driftdesk.v1.ListMovesRequest.until:type_name -> google.protobuf.Timestamp
 	40,  // 83: driftdesk.v1.ListMovesResponse.moves:type_name -> driftdesk.v1.Move
 	53,  // 84: driftdesk.v1.ListMovesResponse.traffic:type_name -> driftdesk.v1.Traffic
-	268, // 85: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
-	267, // 86: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
+	272, // 85: driftdesk.v1.Traffic.start:type_name -> google.protobuf.Timestamp
+	271, // 86: driftdesk.v1.Traffic.length:type_name -> google.protobuf.Duration
 	54,  // 87: driftdesk.v1.Traffic.in:type_name -> driftdesk.v1.LinkUse
 	54,  // 88: driftdesk.v1.Traffic.out:type_name -> driftdesk.v1.LinkUse
-	267, // 89: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
-	268, // 90: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
-	268, // 91: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
-	268, // 92: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
-	268, // 93: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
-	267, // 94: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
+	271, // 89: driftdesk.v1.LinkUse.full:type_name -> google.protobuf.Duration
+	272, // 90: driftdesk.v1.ReportRushRequest.since:type_name -> google.protobuf.Timestamp
+	272, // 91: driftdesk.v1.ReportRushRequest.until:type_name -> google.protobuf.Timestamp
+	272, // 92: driftdesk.v1.ReportRushResponse.since:type_name -> google.protobuf.Timestamp
+	272, // 93: driftdesk.v1.ReportRushResponse.until:type_name -> google.protobuf.Timestamp
+	271, // 94: driftdesk.v1.ReportRushResponse.due_within:type_name -> google.protobuf.Duration
 	57,  // 95: driftdesk.v1.ReportRushResponse.total:type_name -> driftdesk.v1.MoveFigures
 	59,  // 96: driftdesk.v1.ReportRushResponse.links:type_name -> driftdesk.v1.LinkReport
 	40,  // 97: driftdesk.v1.ReportRushResponse.slowest:type_name -> driftdesk.v1.Move
-	268, // 98: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
-	267, // 99: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
+	272, // 98: driftdesk.v1.ReportRushResponse.series_start:type_name -> google.protobuf.Timestamp
+	271, // 99: driftdesk.v1.ReportRushResponse.step:type_name -> google.protobuf.Duration
 	58,  // 100: driftdesk.v1.MoveFigures.wait:type_name -> driftdesk.v1.Spread
 	58,  // 101: driftdesk.v1.MoveFigures.freeze:type_name -> driftdesk.v1.Spread
 	41,  // 102: driftdesk.v1.MoveFigures.time_spent:type_name -> driftdesk.v1.TimeSpent
-	267, // 103: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
-	267, // 104: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
-	267, // 105: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
+	271, // 103: driftdesk.v1.Spread.median:type_name -> google.protobuf.Duration
+	271, // 104: driftdesk.v1.Spread.p95:type_name -> google.protobuf.Duration
+	271, // 105: driftdesk.v1.Spread.max:type_name -> google.protobuf.Duration
 	57,  // 106: driftdesk.v1.LinkReport.moves:type_name -> driftdesk.v1.MoveFigures
 	54,  // 107: driftdesk.v1.LinkReport.use:type_name -> driftdesk.v1.LinkUse
-	268, // 108: driftdesk.v1.MeasureRushResponse.time:type_name -> google.protobuf.Timestamp
-	267, // 109: driftdesk.v1.MeasureRushResponse.due_within:type_name -> google.protobuf.Duration
+	272, // 108: driftdesk.v1.MeasureRushResponse.time:type_name -> google.protobuf.Timestamp
+	271, // 109: driftdesk.v1.MeasureRushResponse.due_within:type_name -> google.protobuf.Duration
 	63,  // 110: driftdesk.v1.MeasureRushResponse.sites:type_name -> driftdesk.v1.SiteMeasures
 	65,  // 111: driftdesk.v1.MeasureRushResponse.desktops:type_name -> driftdesk.v1.DesktopMeasures
 	62,  // 112: driftdesk.v1.MeasureRushResponse.slow_routes:type_name -> driftdesk.v1.SlowRoute
-	267, // 113: driftdesk.v1.SlowRoute.wait:type_name -> google.protobuf.Duration
+	271, // 113: driftdesk.v1.SlowRoute.wait:type_name -> google.protobuf.Duration
 	64,  // 114: driftdesk.v1.SiteMeasures.core_use:type_name -> driftdesk.v1.CoreUse
-	267, // 115: driftdesk.v1.SiteMeasures.move_cost:type_name -> google.protobuf.Duration
-	268, // 116: driftdesk.v1.CoreUse.start:type_name -> google.protobuf.Timestamp
-	267, // 117: driftdesk.v1.CoreUse.length:type_name -> google.protobuf.Duration
-	252, // 118: driftdesk.v1.DesktopMeasures.lacking_bytes:type_name -> driftdesk.v1.DesktopMeasures.LackingBytesEntry
-	267, // 119: driftdesk.v1.ForecastRushRequest.ahead:type_name -> google.protobuf.Duration
-	253, // 120: driftdesk.v1.ForecastRushRequest.link_mbit:type_name -> driftdesk.v1.ForecastRushRequest.LinkMbitEntry
+	271, // 115: driftdesk.v1.SiteMeasures.move_cost:type_name -> google.protobuf.Duration
+	272, // 116: driftdesk.v1.CoreUse.start:type_name -> google.protobuf.Timestamp
+	271, // 117: driftdesk.v1.CoreUse.length:type_name -> google.protobuf.Duration
+	255, // 118: driftdesk.v1.DesktopMeasures.lacking_bytes:type_name -> driftdesk.v1.DesktopMeasures.LackingBytesEntry
+	271, // 119: driftdesk.v1.ForecastRushRequest.ahead:type_name -> google.protobuf.Duration
+	256, // 120: driftdesk.v1.ForecastRushRequest.link_mbit:type_name -> driftdesk.v1.ForecastRushRequest.LinkMbitEntry
 	56,  // 121: driftdesk.v1.ForecastRushResponse.expected:type_name -> driftdesk.v1.ReportRushResponse
 	68,  // 122: driftdesk.v1.ForecastRushResponse.sites:type_name -> driftdesk.v1.SiteForecast
 	40,  // 123: driftdesk.v1.ForecastRushResponse.late:type_name -> driftdesk.v1.Move
 	69,  // 124: driftdesk.v1.SiteForecast.in:type_name -> driftdesk.v1.LinkDemand
 	69,  // 125: driftdesk.v1.SiteForecast.out:type_name -> driftdesk.v1.LinkDemand
-	268, // 126: driftdesk.v1.LinkDemand.by:type_name -> google.protobuf.Timestamp
+	272, // 126: driftdesk.v1.LinkDemand.by:type_name -> google.protobuf.Timestamp
 	73,  // 127: driftdesk.v1.ListStandbysResponse.standbys:type_name -> driftdesk.v1.Standby
 	72,  // 128: driftdesk.v1.ListStandbysResponse.content:type_name -> driftdesk.v1.StandbyContent
-	268, // 129: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
-	268, // 130: driftdesk.v1.Standby.disk_as_of:type_name -> google.protobuf.Timestamp
+	272, // 129: driftdesk.v1.Standby.compared:type_name -> google.protobuf.Timestamp
+	272, // 130: driftdesk.v1.Standby.disk_as_of:type_name -> google.protobuf.Timestamp
 	76,  // 131: driftdesk.v1.GetImageSkewResponse.images:type_name -> driftdesk.v1.ImageSkew
 	77,  // 132: driftdesk.v1.ImageSkew.sites:type_name -> driftdesk.v1.SiteSkew
 	78,  // 133: driftdesk.v1.SiteSkew.lacks:type_name -> driftdesk.v1.Lack
-	254, // 134: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
-	255, // 135: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
-	268, // 136: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
-	267, // 137: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
-	267, // 138: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
-	268, // 139: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
-	268, // 140: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
+	257, // 134: driftdesk.v1.ListLayersResponse.holdings:type_name -> driftdesk.v1.ListLayersResponse.Holding
+	258, // 135: driftdesk.v1.ListLayersResponse.uses:type_name -> driftdesk.v1.ListLayersResponse.Use
+	272, // 136: driftdesk.v1.Event.time:type_name -> google.protobuf.Timestamp
+	271, // 137: driftdesk.v1.Event.length:type_name -> google.protobuf.Duration
+	271, // 138: driftdesk.v1.Event.freeze:type_name -> google.protobuf.Duration
+	272, // 139: driftdesk.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
+	272, // 140: driftdesk.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
 	82,  // 141: driftdesk.v1.ListEventsResponse.events:type_name -> driftdesk.v1.Event
 	8,   // 142: driftdesk.v1.StatusResponse.sites:type_name -> driftdesk.v1.Site
-	256, // 143: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
-	257, // 144: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
+	259, // 143: driftdesk.v1.ImportImageRequest.header:type_name -> driftdesk.v1.ImportImageRequest.Header
+	260, // 144: driftdesk.v1.ImportImageRequest.extent:type_name -> driftdesk.v1.ImportImageRequest.Extent
 	32,  // 145: driftdesk.v1.ImportImageResponse.image:type_name -> driftdesk.v1.Image
 	32,  // 146: driftdesk.v1.StackImageResponse.image:type_name -> driftdesk.v1.Image
 	32,  // 147: driftdesk.v1.PushImageResponse.images:type_name -> driftdesk.v1.Image
@@ -20841,26 +21103,26 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	32,  // 154: driftdesk.v1.VerifyImageResponse.missing:type_name -> driftdesk.v1.Image
 	101, // 155: driftdesk.v1.VerifyLayersResponse.checks:type_name -> driftdesk.v1.LayerCheck
 	32,  // 156: driftdesk.v1.ListImagesResponse.images:type_name -> driftdesk.v1.Image
-	267, // 157: driftdesk.v1.CreateDesktopRequest.sleep_after:type_name -> google.protobuf.Duration
+	271, // 157: driftdesk.v1.CreateDesktopRequest.sleep_after:type_name -> google.protobuf.Duration
 	33,  // 158: driftdesk.v1.CreateDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	33,  // 159: driftdesk.v1.ListDesktopsResponse.desktops:type_name -> driftdesk.v1.Desktop
 	38,  // 160: driftdesk.v1.ListDesktopsResponse.tokens:type_name -> driftdesk.v1.Token
-	258, // 161: driftdesk.v1.ListDesktopsResponse.user_sites:type_name -> driftdesk.v1.ListDesktopsResponse.UserSitesEntry
+	261, // 161: driftdesk.v1.ListDesktopsResponse.user_sites:type_name -> driftdesk.v1.ListDesktopsResponse.UserSitesEntry
 	33,  // 162: driftdesk.v1.ListDesktopsResponse.departed:type_name -> driftdesk.v1.Desktop
-	259, // 163: driftdesk.v1.ListDesktopsResponse.user_sequels:type_name -> driftdesk.v1.ListDesktopsResponse.UserSequelsEntry
+	262, // 163: driftdesk.v1.ListDesktopsResponse.user_sequels:type_name -> driftdesk.v1.ListDesktopsResponse.UserSequelsEntry
 	33,  // 164: driftdesk.v1.GetDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	33,  // 165: driftdesk.v1.StartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	33,  // 166: driftdesk.v1.RestartDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	33,  // 167: driftdesk.v1.SleepDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	267, // 168: driftdesk.v1.StayAwakeRequest.length:type_name -> google.protobuf.Duration
+	271, // 168: driftdesk.v1.StayAwakeRequest.length:type_name -> google.protobuf.Duration
 	33,  // 169: driftdesk.v1.StayAwakeResponse.desktop:type_name -> driftdesk.v1.Desktop
-	267, // 170: driftdesk.v1.SetSleepAfterRequest.after:type_name -> google.protobuf.Duration
+	271, // 170: driftdesk.v1.SetSleepAfterRequest.after:type_name -> google.protobuf.Duration
 	33,  // 171: driftdesk.v1.SetSleepAfterResponse.desktop:type_name -> driftdesk.v1.Desktop
 	33,  // 172: driftdesk.v1.ListOwnDesktopsResponse.desktops:type_name -> driftdesk.v1.Desktop
-	267, // 173: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
+	271, // 173: driftdesk.v1.StopDesktopRequest.timeout:type_name -> google.protobuf.Duration
 	33,  // 174: driftdesk.v1.StopDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	33,  // 175: driftdesk.v1.SetHardwareResponse.desktop:type_name -> driftdesk.v1.Desktop
-	267, // 176: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
+	271, // 176: driftdesk.v1.DeleteDesktopRequest.keep:type_name -> google.protobuf.Duration
 	35,  // 177: driftdesk.v1.DeleteDesktopResponse.deletion:type_name -> driftdesk.v1.Deletion
 	36,  // 178: driftdesk.v1.DeleteDesktopResponse.waiting:type_name -> driftdesk.v1.Erasure
 	33,  // 179: driftdesk.v1.RestoreDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
@@ -20868,271 +21130,275 @@ var file_driftdesk_v1_driftdesk_proto_depIdxs = []int32{
 	33,  // 181: driftdesk.v1.ListDeletedResponse.desktops:type_name -> driftdesk.v1.Desktop
 	36,  // 182: driftdesk.v1.ListDeletedResponse.waiting:type_name -> driftdesk.v1.Erasure
 	144, // 183: driftdesk.v1.ListDeletedResponse.set_aside:type_name -> driftdesk.v1.AsideCopy
-	267, // 184: driftdesk.v1.SetCommuteRequest.leaves_home:type_name -> google.protobuf.Duration
-	267, // 185: driftdesk.v1.SetCommuteRequest.leaves_work:type_name -> google.protobuf.Duration
+	271, // 184: driftdesk.v1.SetCommuteRequest.leaves_home:type_name -> google.protobuf.Duration
+	271, // 185: driftdesk.v1.SetCommuteRequest.leaves_work:type_name -> google.protobuf.Duration
 	146, // 186: driftdesk.v1.SetCommuteRequest.usual_days:type_name -> driftdesk.v1.Weekdays
 	148, // 187: driftdesk.v1.Outlook.trips:type_name -> driftdesk.v1.ExpectedTrip
-	268, // 188: driftdesk.v1.Outlook.goes_ahead:type_name -> google.protobuf.Timestamp
-	268, // 189: driftdesk.v1.ExpectedTrip.time:type_name -> google.protobuf.Timestamp
-	268, // 190: driftdesk.v1.Booking.begins:type_name -> google.protobuf.Timestamp
-	268, // 191: driftdesk.v1.Booking.ends:type_name -> google.protobuf.Timestamp
+	272, // 188: driftdesk.v1.Outlook.goes_ahead:type_name -> google.protobuf.Timestamp
+	272, // 189: driftdesk.v1.ExpectedTrip.time:type_name -> google.protobuf.Timestamp
+	272, // 190: driftdesk.v1.Booking.begins:type_name -> google.protobuf.Timestamp
+	272, // 191: driftdesk.v1.Booking.ends:type_name -> google.protobuf.Timestamp
 	149, // 192: driftdesk.v1.BookRequest.bookings:type_name -> driftdesk.v1.Booking
 	149, // 193: driftdesk.v1.BookResponse.bookings:type_name -> driftdesk.v1.Booking
-	268, // 194: driftdesk.v1.Span.from:type_name -> google.protobuf.Timestamp
-	268, // 195: driftdesk.v1.Span.until:type_name -> google.protobuf.Timestamp
+	272, // 194: driftdesk.v1.Span.from:type_name -> google.protobuf.Timestamp
+	272, // 195: driftdesk.v1.Span.until:type_name -> google.protobuf.Timestamp
 	152, // 196: driftdesk.v1.ExpectRebootRequest.reboot:type_name -> driftdesk.v1.Span
 	146, // 197: driftdesk.v1.SetCommuteResponse.usual_days:type_name -> driftdesk.v1.Weekdays
-	260, // 198: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
-	261, // 199: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
+	263, // 198: driftdesk.v1.Readiness.trips:type_name -> driftdesk.v1.Readiness.Trip
+	264, // 199: driftdesk.v1.Readiness.sites:type_name -> driftdesk.v1.Readiness.Site
 	138, // 200: driftdesk.v1.GetRevisionRequest.choice:type_name -> driftdesk.v1.ChooseCopyRequest
-	268, // 201: driftdesk.v1.Snapshot.taken:type_name -> google.protobuf.Timestamp
+	272, // 201: driftdesk.v1.Snapshot.taken:type_name -> google.protobuf.Timestamp
 	163, // 202: driftdesk.v1.ListSnapshotsResponse.snapshots:type_name -> driftdesk.v1.Snapshot
 	163, // 203: driftdesk.v1.TakeSnapshotResponse.snapshot:type_name -> driftdesk.v1.Snapshot
 	33,  // 204: driftdesk.v1.RollBackDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
 	163, // 205: driftdesk.v1.RollBackDesktopResponse.to:type_name -> driftdesk.v1.Snapshot
 	163, // 206: driftdesk.v1.RollBackDesktopResponse.undo:type_name -> driftdesk.v1.Snapshot
 	33,  // 207: driftdesk.v1.CloneSnapshotResponse.desktop:type_name -> driftdesk.v1.Desktop
-	267, // 208: driftdesk.v1.RequestMoveRequest.waited:type_name -> google.protobuf.Duration
+	271, // 208: driftdesk.v1.RequestMoveRequest.waited:type_name -> google.protobuf.Duration
 	40,  // 209: driftdesk.v1.RequestMoveResponse.move:type_name -> driftdesk.v1.Move
 	40,  // 210: driftdesk.v1.WatchMoveResponse.move:type_name -> driftdesk.v1.Move
 	40,  // 211: driftdesk.v1.CancelMoveResponse.move:type_name -> driftdesk.v1.Move
-	267, // 212: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
-	267, // 213: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
-	267, // 214: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
-	268, // 215: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
+	271, // 212: driftdesk.v1.ForecastMoveResponse.duration:type_name -> google.protobuf.Duration
+	271, // 213: driftdesk.v1.ForecastMoveResponse.freeze:type_name -> google.protobuf.Duration
+	271, // 214: driftdesk.v1.ForecastMoveResponse.queued:type_name -> google.protobuf.Duration
+	272, // 215: driftdesk.v1.Drain.since:type_name -> google.protobuf.Timestamp
 	192, // 216: driftdesk.v1.StartDrainResponse.drain:type_name -> driftdesk.v1.Drain
-	192, // 217: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
-	201, // 218: driftdesk.v1.ListSettingsResponse.sites:type_name -> driftdesk.v1.SiteSettings
-	202, // 219: driftdesk.v1.SiteSettings.settings:type_name -> driftdesk.v1.Setting
-	203, // 220: driftdesk.v1.SiteSettings.orders:type_name -> driftdesk.v1.SettingOrder
-	268, // 221: driftdesk.v1.SiteSettings.latest:type_name -> google.protobuf.Timestamp
-	267, // 222: driftdesk.v1.SiteSettings.longest_lease:type_name -> google.protobuf.Duration
-	263, // 223: driftdesk.v1.Setting.differing_files:type_name -> driftdesk.v1.Setting.DifferingFilesEntry
-	268, // 224: driftdesk.v1.SettingOrder.issued:type_name -> google.protobuf.Timestamp
-	201, // 225: driftdesk.v1.SetSettingResponse.sites:type_name -> driftdesk.v1.SiteSettings
-	268, // 226: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
-	33,  // 227: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	33,  // 228: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	38,  // 229: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
-	264, // 230: driftdesk.v1.IssueTokenResponse.revisions:type_name -> driftdesk.v1.IssueTokenResponse.RevisionsEntry
-	38,  // 231: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	38,  // 232: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
-	268, // 233: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
-	267, // 234: driftdesk.v1.RecordRevocationRequest.sweep_age:type_name -> google.protobuf.Duration
-	265, // 235: driftdesk.v1.RecordRevocationRequest.endorsements:type_name -> driftdesk.v1.RecordRevocationRequest.EndorsementsEntry
-	33,  // 236: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
-	267, // 237: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
-	38,  // 238: driftdesk.v1.RecordRevocationResponse.tokens:type_name -> driftdesk.v1.Token
-	226, // 239: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
-	229, // 240: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	230, // 241: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	163, // 242: driftdesk.v1.LostDesktop.snapshot:type_name -> driftdesk.v1.Snapshot
-	268, // 243: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
-	230, // 244: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
-	233, // 245: driftdesk.v1.ListCheckpointsResponse.snapshots:type_name -> driftdesk.v1.LatestSnapshot
-	163, // 246: driftdesk.v1.LatestSnapshot.snapshot:type_name -> driftdesk.v1.Snapshot
-	229, // 247: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
-	229, // 248: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
-	33,  // 249: driftdesk.v1.RecoverDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
-	229, // 250: driftdesk.v1.PlanCopyResponse.desktop:type_name -> driftdesk.v1.LostDesktop
-	230, // 251: driftdesk.v1.CopyCheckpointRequest.checkpoint:type_name -> driftdesk.v1.Checkpoint
-	108, // 252: driftdesk.v1.CopyCheckpointResponse.create:type_name -> driftdesk.v1.CreateDesktopRequest
-	266, // 253: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
-	245, // 254: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
-	229, // 255: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
-	245, // 256: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
-	11,  // 257: driftdesk.v1.OffsiteReport.Entry.offsite:type_name -> driftdesk.v1.OffsiteCopy
-	32,  // 258: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
-	73,  // 259: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
-	148, // 260: driftdesk.v1.Readiness.Trip.expected:type_name -> driftdesk.v1.ExpectedTrip
-	262, // 261: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
-	229, // 262: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
-	33,  // 263: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
-	85,  // 264: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
-	161, // 265: driftdesk.v1.DriftdeskService.GetRevision:input_type -> driftdesk.v1.GetRevisionRequest
-	83,  // 266: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
-	43,  // 267: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
-	46,  // 268: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
-	48,  // 269: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
-	51,  // 270: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
-	55,  // 271: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
-	60,  // 272: driftdesk.v1.DriftdeskService.MeasureRush:input_type -> driftdesk.v1.MeasureRushRequest
-	70,  // 273: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
-	74,  // 274: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
-	79,  // 275: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
-	87,  // 276: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
-	89,  // 277: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
-	91,  // 278: driftdesk.v1.DriftdeskService.InspectImage:input_type -> driftdesk.v1.InspectImageRequest
-	106, // 279: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
-	93,  // 280: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
-	95,  // 281: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
-	102, // 282: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
-	97,  // 283: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
-	99,  // 284: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
-	104, // 285: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
-	108, // 286: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
-	109, // 287: driftdesk.v1.DriftdeskService.HoldName:input_type -> driftdesk.v1.HoldNameRequest
-	112, // 288: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
-	114, // 289: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
-	116, // 290: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
-	128, // 291: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
-	118, // 292: driftdesk.v1.DriftdeskService.RestartDesktop:input_type -> driftdesk.v1.RestartDesktopRequest
-	120, // 293: driftdesk.v1.DriftdeskService.SleepDesktop:input_type -> driftdesk.v1.SleepDesktopRequest
-	122, // 294: driftdesk.v1.DriftdeskService.StayAwake:input_type -> driftdesk.v1.StayAwakeRequest
-	124, // 295: driftdesk.v1.DriftdeskService.SetSleepAfter:input_type -> driftdesk.v1.SetSleepAfterRequest
-	126, // 296: driftdesk.v1.DriftdeskService.ListOwnDesktops:input_type -> driftdesk.v1.ListOwnDesktopsRequest
-	130, // 297: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
-	132, // 298: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
-	134, // 299: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
-	138, // 300: driftdesk.v1.DriftdeskService.ChooseCopy:input_type -> driftdesk.v1.ChooseCopyRequest
-	140, // 301: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
-	142, // 302: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
-	145, // 303: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
-	150, // 304: driftdesk.v1.DriftdeskService.Book:input_type -> driftdesk.v1.BookRequest
-	153, // 305: driftdesk.v1.DriftdeskService.ExpectReboot:input_type -> driftdesk.v1.ExpectRebootRequest
-	174, // 306: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
-	176, // 307: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
-	164, // 308: driftdesk.v1.DriftdeskService.ListSnapshots:input_type -> driftdesk.v1.ListSnapshotsRequest
-	166, // 309: driftdesk.v1.DriftdeskService.TakeSnapshot:input_type -> driftdesk.v1.TakeSnapshotRequest
-	168, // 310: driftdesk.v1.DriftdeskService.DeleteSnapshot:input_type -> driftdesk.v1.DeleteSnapshotRequest
-	170, // 311: driftdesk.v1.DriftdeskService.RollBackDesktop:input_type -> driftdesk.v1.RollBackDesktopRequest
-	172, // 312: driftdesk.v1.DriftdeskService.CloneSnapshot:input_type -> driftdesk.v1.CloneSnapshotRequest
-	178, // 313: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
-	180, // 314: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
-	182, // 315: driftdesk.v1.DriftdeskService.GetFullHash:input_type -> driftdesk.v1.GetFullHashRequest
-	184, // 316: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
-	186, // 317: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
-	188, // 318: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
-	199, // 319: driftdesk.v1.DriftdeskService.ListSettings:input_type -> driftdesk.v1.ListSettingsRequest
-	204, // 320: driftdesk.v1.DriftdeskService.SetSetting:input_type -> driftdesk.v1.SetSettingRequest
-	190, // 321: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
-	193, // 322: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
-	195, // 323: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
-	197, // 324: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
-	206, // 325: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
-	208, // 326: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
-	210, // 327: driftdesk.v1.DriftdeskService.RebalanceSite:input_type -> driftdesk.v1.RebalanceSiteRequest
-	212, // 328: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
-	214, // 329: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
-	216, // 330: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
-	218, // 331: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
-	220, // 332: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
-	222, // 333: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
-	224, // 334: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
-	15,  // 335: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
-	17,  // 336: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
-	19,  // 337: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
-	21,  // 338: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
-	23,  // 339: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
-	26,  // 340: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
-	28,  // 341: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
-	30,  // 342: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
-	227, // 343: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
-	246, // 344: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
-	231, // 345: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
-	243, // 346: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
-	234, // 347: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
-	236, // 348: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
-	238, // 349: driftdesk.v1.DriftdeskService.PlanCopy:input_type -> driftdesk.v1.PlanCopyRequest
-	240, // 350: driftdesk.v1.DriftdeskService.CopyCheckpoint:input_type -> driftdesk.v1.CopyCheckpointRequest
-	248, // 351: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
-	136, // 352: driftdesk.v1.DriftdeskService.ConfirmRestore:input_type -> driftdesk.v1.ConfirmRestoreRequest
-	66,  // 353: driftdesk.v1.ForecastService.ForecastRush:input_type -> driftdesk.v1.ForecastRushRequest
-	86,  // 354: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
-	162, // 355: driftdesk.v1.DriftdeskService.GetRevision:output_type -> driftdesk.v1.GetRevisionResponse
-	84,  // 356: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
-	44,  // 357: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
-	47,  // 358: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
-	49,  // 359: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
-	52,  // 360: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
-	56,  // 361: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
-	61,  // 362: driftdesk.v1.DriftdeskService.MeasureRush:output_type -> driftdesk.v1.MeasureRushResponse
-	71,  // 363: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
-	75,  // 364: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
-	80,  // 365: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
-	88,  // 366: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
-	90,  // 367: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
-	92,  // 368: driftdesk.v1.DriftdeskService.InspectImage:output_type -> driftdesk.v1.InspectImageResponse
-	107, // 369: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
-	94,  // 370: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
-	96,  // 371: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
-	103, // 372: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
-	98,  // 373: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
-	100, // 374: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
-	105, // 375: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
-	111, // 376: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
-	110, // 377: driftdesk.v1.DriftdeskService.HoldName:output_type -> driftdesk.v1.HoldNameResponse
-	113, // 378: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
-	115, // 379: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
-	117, // 380: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
-	129, // 381: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
-	119, // 382: driftdesk.v1.DriftdeskService.RestartDesktop:output_type -> driftdesk.v1.RestartDesktopResponse
-	121, // 383: driftdesk.v1.DriftdeskService.SleepDesktop:output_type -> driftdesk.v1.SleepDesktopResponse
-	123, // 384: driftdesk.v1.DriftdeskService.StayAwake:output_type -> driftdesk.v1.StayAwakeResponse
-	125, // 385: driftdesk.v1.DriftdeskService.SetSleepAfter:output_type -> driftdesk.v1.SetSleepAfterResponse
-	127, // 386: driftdesk.v1.DriftdeskService.ListOwnDesktops:output_type -> driftdesk.v1.ListOwnDesktopsResponse
-	131, // 387: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
-	133, // 388: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
-	135, // 389: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
-	139, // 390: driftdesk.v1.DriftdeskService.ChooseCopy:output_type -> driftdesk.v1.ChooseCopyResponse
-	141, // 391: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
-	143, // 392: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
-	155, // 393: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
-	151, // 394: driftdesk.v1.DriftdeskService.Book:output_type -> driftdesk.v1.BookResponse
-	154, // 395: driftdesk.v1.DriftdeskService.ExpectReboot:output_type -> driftdesk.v1.ExpectRebootResponse
-	175, // 396: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
-	177, // 397: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
-	165, // 398: driftdesk.v1.DriftdeskService.ListSnapshots:output_type -> driftdesk.v1.ListSnapshotsResponse
-	167, // 399: driftdesk.v1.DriftdeskService.TakeSnapshot:output_type -> driftdesk.v1.TakeSnapshotResponse
-	169, // 400: driftdesk.v1.DriftdeskService.DeleteSnapshot:output_type -> driftdesk.v1.DeleteSnapshotResponse
-	171, // 401: driftdesk.v1.DriftdeskService.RollBackDesktop:output_type -> driftdesk.v1.RollBackDesktopResponse
-	173, // 402: driftdesk.v1.DriftdeskService.CloneSnapshot:output_type -> driftdesk.v1.CloneSnapshotResponse
-	179, // 403: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
-	181, // 404: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
-	183, // 405: driftdesk.v1.DriftdeskService.GetFullHash:output_type -> driftdesk.v1.GetFullHashResponse
-	185, // 406: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
-	187, // 407: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
-	189, // 408: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
-	200, // 409: driftdesk.v1.DriftdeskService.ListSettings:output_type -> driftdesk.v1.ListSettingsResponse
-	205, // 410: driftdesk.v1.DriftdeskService.SetSetting:output_type -> driftdesk.v1.SetSettingResponse
-	191, // 411: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
-	194, // 412: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
-	196, // 413: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
-	198, // 414: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
-	207, // 415: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
-	209, // 416: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
-	211, // 417: driftdesk.v1.DriftdeskService.RebalanceSite:output_type -> driftdesk.v1.RebalanceSiteResponse
-	213, // 418: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
-	215, // 419: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
-	217, // 420: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
-	219, // 421: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
-	221, // 422: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
-	223, // 423: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
-	225, // 424: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
-	16,  // 425: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
-	18,  // 426: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
-	20,  // 427: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
-	22,  // 428: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
-	24,  // 429: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
-	27,  // 430: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
-	29,  // 431: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
-	31,  // 432: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
-	228, // 433: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
-	247, // 434: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
-	232, // 435: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
-	244, // 436: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
-	235, // 437: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
-	237, // 438: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
-	239, // 439: driftdesk.v1.DriftdeskService.PlanCopy:output_type -> driftdesk.v1.PlanCopyResponse
-	241, // 440: driftdesk.v1.DriftdeskService.CopyCheckpoint:output_type -> driftdesk.v1.CopyCheckpointResponse
-	249, // 441: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
-	137, // 442: driftdesk.v1.DriftdeskService.ConfirmRestore:output_type -> driftdesk.v1.ConfirmRestoreResponse
-	67,  // 443: driftdesk.v1.ForecastService.ForecastRush:output_type -> driftdesk.v1.ForecastRushResponse
-	354, // [354:444] is the sub-list for method output_type
-	264, // [264:354] is the sub-list for method input_type
-	264, // [264:264] is the sub-list for extension type_name
-	264, // [264:264] is the sub-list for extension extendee
-	0,   // [0:264] is the sub-list for field type_name
+	199, // 217: driftdesk.v1.ListHoldingsResponse.holdings:type_name -> driftdesk.v1.Holdings
+	266, // 218: driftdesk.v1.Holdings.items:type_name -> driftdesk.v1.Holdings.Item
+	192, // 219: driftdesk.v1.ListDrainsResponse.drains:type_name -> driftdesk.v1.Drain
+	204, // 220: driftdesk.v1.ListSettingsResponse.sites:type_name -> driftdesk.v1.SiteSettings
+	205, // 221: driftdesk.v1.SiteSettings.settings:type_name -> driftdesk.v1.Setting
+	206, // 222: driftdesk.v1.SiteSettings.orders:type_name -> driftdesk.v1.SettingOrder
+	272, // 223: driftdesk.v1.SiteSettings.latest:type_name -> google.protobuf.Timestamp
+	271, // 224: driftdesk.v1.SiteSettings.longest_lease:type_name -> google.protobuf.Duration
+	267, // 225: driftdesk.v1.Setting.differing_files:type_name -> driftdesk.v1.Setting.DifferingFilesEntry
+	272, // 226: driftdesk.v1.SettingOrder.issued:type_name -> google.protobuf.Timestamp
+	204, // 227: driftdesk.v1.SetSettingResponse.sites:type_name -> driftdesk.v1.SiteSettings
+	272, // 228: driftdesk.v1.RecordPauseRequest.issued:type_name -> google.protobuf.Timestamp
+	33,  // 229: driftdesk.v1.AssignDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	33,  // 230: driftdesk.v1.PinDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	38,  // 231: driftdesk.v1.IssueTokenResponse.token:type_name -> driftdesk.v1.Token
+	268, // 232: driftdesk.v1.IssueTokenResponse.revisions:type_name -> driftdesk.v1.IssueTokenResponse.RevisionsEntry
+	38,  // 233: driftdesk.v1.ListTokensResponse.tokens:type_name -> driftdesk.v1.Token
+	38,  // 234: driftdesk.v1.RevokeTokensResponse.tokens:type_name -> driftdesk.v1.Token
+	272, // 235: driftdesk.v1.RecordRevocationRequest.before:type_name -> google.protobuf.Timestamp
+	271, // 236: driftdesk.v1.RecordRevocationRequest.sweep_age:type_name -> google.protobuf.Duration
+	269, // 237: driftdesk.v1.RecordRevocationRequest.endorsements:type_name -> driftdesk.v1.RecordRevocationRequest.EndorsementsEntry
+	33,  // 238: driftdesk.v1.RecordRevocationResponse.desktops:type_name -> driftdesk.v1.Desktop
+	271, // 239: driftdesk.v1.RecordRevocationResponse.lease_left:type_name -> google.protobuf.Duration
+	38,  // 240: driftdesk.v1.RecordRevocationResponse.tokens:type_name -> driftdesk.v1.Token
+	229, // 241: driftdesk.v1.ListGatewaysResponse.gateways:type_name -> driftdesk.v1.Gateway
+	232, // 242: driftdesk.v1.DeclareLostResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	233, // 243: driftdesk.v1.LostDesktop.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	163, // 244: driftdesk.v1.LostDesktop.snapshot:type_name -> driftdesk.v1.Snapshot
+	272, // 245: driftdesk.v1.Checkpoint.as_of:type_name -> google.protobuf.Timestamp
+	233, // 246: driftdesk.v1.ListCheckpointsResponse.checkpoints:type_name -> driftdesk.v1.Checkpoint
+	236, // 247: driftdesk.v1.ListCheckpointsResponse.snapshots:type_name -> driftdesk.v1.LatestSnapshot
+	163, // 248: driftdesk.v1.LatestSnapshot.snapshot:type_name -> driftdesk.v1.Snapshot
+	232, // 249: driftdesk.v1.ListLostDesktopsResponse.desktops:type_name -> driftdesk.v1.LostDesktop
+	232, // 250: driftdesk.v1.RecoverDesktopRequest.desktop:type_name -> driftdesk.v1.LostDesktop
+	33,  // 251: driftdesk.v1.RecoverDesktopResponse.desktop:type_name -> driftdesk.v1.Desktop
+	232, // 252: driftdesk.v1.PlanCopyResponse.desktop:type_name -> driftdesk.v1.LostDesktop
+	233, // 253: driftdesk.v1.CopyCheckpointRequest.checkpoint:type_name -> driftdesk.v1.Checkpoint
+	108, // 254: driftdesk.v1.CopyCheckpointResponse.create:type_name -> driftdesk.v1.CreateDesktopRequest
+	270, // 255: driftdesk.v1.Recoveries.recoveries:type_name -> driftdesk.v1.Recoveries.Recovery
+	248, // 256: driftdesk.v1.RecordSightingsRequest.sightings:type_name -> driftdesk.v1.Sighting
+	232, // 257: driftdesk.v1.Sighting.desktop:type_name -> driftdesk.v1.LostDesktop
+	248, // 258: driftdesk.v1.ListSightingsResponse.sightings:type_name -> driftdesk.v1.Sighting
+	11,  // 259: driftdesk.v1.OffsiteReport.Entry.offsite:type_name -> driftdesk.v1.OffsiteCopy
+	32,  // 260: driftdesk.v1.ListLayersResponse.Use.image:type_name -> driftdesk.v1.Image
+	73,  // 261: driftdesk.v1.Readiness.Trip.standby:type_name -> driftdesk.v1.Standby
+	148, // 262: driftdesk.v1.Readiness.Trip.expected:type_name -> driftdesk.v1.ExpectedTrip
+	265, // 263: driftdesk.v1.Readiness.Site.reasons:type_name -> driftdesk.v1.Readiness.Reason
+	232, // 264: driftdesk.v1.Recoveries.Recovery.lost:type_name -> driftdesk.v1.LostDesktop
+	33,  // 265: driftdesk.v1.Recoveries.Recovery.desktop:type_name -> driftdesk.v1.Desktop
+	85,  // 266: driftdesk.v1.DriftdeskService.Status:input_type -> driftdesk.v1.StatusRequest
+	161, // 267: driftdesk.v1.DriftdeskService.GetRevision:input_type -> driftdesk.v1.GetRevisionRequest
+	83,  // 268: driftdesk.v1.DriftdeskService.ListEvents:input_type -> driftdesk.v1.ListEventsRequest
+	43,  // 269: driftdesk.v1.DriftdeskService.ObserveSite:input_type -> driftdesk.v1.ObserveSiteRequest
+	46,  // 270: driftdesk.v1.DriftdeskService.WatchSites:input_type -> driftdesk.v1.WatchSitesRequest
+	48,  // 271: driftdesk.v1.DriftdeskService.SearchDesktops:input_type -> driftdesk.v1.SearchDesktopsRequest
+	51,  // 272: driftdesk.v1.DriftdeskService.ListMoves:input_type -> driftdesk.v1.ListMovesRequest
+	55,  // 273: driftdesk.v1.DriftdeskService.ReportRush:input_type -> driftdesk.v1.ReportRushRequest
+	60,  // 274: driftdesk.v1.DriftdeskService.MeasureRush:input_type -> driftdesk.v1.MeasureRushRequest
+	70,  // 275: driftdesk.v1.DriftdeskService.ListStandbys:input_type -> driftdesk.v1.ListStandbysRequest
+	74,  // 276: driftdesk.v1.DriftdeskService.GetImageSkew:input_type -> driftdesk.v1.GetImageSkewRequest
+	79,  // 277: driftdesk.v1.DriftdeskService.ListLayers:input_type -> driftdesk.v1.ListLayersRequest
+	87,  // 278: driftdesk.v1.DriftdeskService.ImportImage:input_type -> driftdesk.v1.ImportImageRequest
+	89,  // 279: driftdesk.v1.DriftdeskService.StackImage:input_type -> driftdesk.v1.StackImageRequest
+	91,  // 280: driftdesk.v1.DriftdeskService.InspectImage:input_type -> driftdesk.v1.InspectImageRequest
+	106, // 281: driftdesk.v1.DriftdeskService.ListImages:input_type -> driftdesk.v1.ListImagesRequest
+	93,  // 282: driftdesk.v1.DriftdeskService.PushImage:input_type -> driftdesk.v1.PushImageRequest
+	95,  // 283: driftdesk.v1.DriftdeskService.RemoveImage:input_type -> driftdesk.v1.RemoveImageRequest
+	102, // 284: driftdesk.v1.DriftdeskService.VerifyImage:input_type -> driftdesk.v1.VerifyImageRequest
+	97,  // 285: driftdesk.v1.DriftdeskService.FindImage:input_type -> driftdesk.v1.FindImageRequest
+	99,  // 286: driftdesk.v1.DriftdeskService.RecordImage:input_type -> driftdesk.v1.RecordImageRequest
+	104, // 287: driftdesk.v1.DriftdeskService.VerifyLayers:input_type -> driftdesk.v1.VerifyLayersRequest
+	108, // 288: driftdesk.v1.DriftdeskService.CreateDesktop:input_type -> driftdesk.v1.CreateDesktopRequest
+	109, // 289: driftdesk.v1.DriftdeskService.HoldName:input_type -> driftdesk.v1.HoldNameRequest
+	112, // 290: driftdesk.v1.DriftdeskService.ListDesktops:input_type -> driftdesk.v1.ListDesktopsRequest
+	114, // 291: driftdesk.v1.DriftdeskService.GetDesktop:input_type -> driftdesk.v1.GetDesktopRequest
+	116, // 292: driftdesk.v1.DriftdeskService.StartDesktop:input_type -> driftdesk.v1.StartDesktopRequest
+	128, // 293: driftdesk.v1.DriftdeskService.StopDesktop:input_type -> driftdesk.v1.StopDesktopRequest
+	118, // 294: driftdesk.v1.DriftdeskService.RestartDesktop:input_type -> driftdesk.v1.RestartDesktopRequest
+	120, // 295: driftdesk.v1.DriftdeskService.SleepDesktop:input_type -> driftdesk.v1.SleepDesktopRequest
+	122, // 296: driftdesk.v1.DriftdeskService.StayAwake:input_type -> driftdesk.v1.StayAwakeRequest
+	124, // 297: driftdesk.v1.DriftdeskService.SetSleepAfter:input_type -> driftdesk.v1.SetSleepAfterRequest
+	126, // 298: driftdesk.v1.DriftdeskService.ListOwnDesktops:input_type -> driftdesk.v1.ListOwnDesktopsRequest
+	130, // 299: driftdesk.v1.DriftdeskService.SetHardware:input_type -> driftdesk.v1.SetHardwareRequest
+	132, // 300: driftdesk.v1.DriftdeskService.DeleteDesktop:input_type -> driftdesk.v1.DeleteDesktopRequest
+	134, // 301: driftdesk.v1.DriftdeskService.RestoreDesktop:input_type -> driftdesk.v1.RestoreDesktopRequest
+	138, // 302: driftdesk.v1.DriftdeskService.ChooseCopy:input_type -> driftdesk.v1.ChooseCopyRequest
+	140, // 303: driftdesk.v1.DriftdeskService.EraseDesktop:input_type -> driftdesk.v1.EraseDesktopRequest
+	142, // 304: driftdesk.v1.DriftdeskService.ListDeleted:input_type -> driftdesk.v1.ListDeletedRequest
+	145, // 305: driftdesk.v1.DriftdeskService.SetCommute:input_type -> driftdesk.v1.SetCommuteRequest
+	150, // 306: driftdesk.v1.DriftdeskService.Book:input_type -> driftdesk.v1.BookRequest
+	153, // 307: driftdesk.v1.DriftdeskService.ExpectReboot:input_type -> driftdesk.v1.ExpectRebootRequest
+	174, // 308: driftdesk.v1.DriftdeskService.ExportDisk:input_type -> driftdesk.v1.ExportDiskRequest
+	176, // 309: driftdesk.v1.DriftdeskService.OpenDisk:input_type -> driftdesk.v1.OpenDiskRequest
+	164, // 310: driftdesk.v1.DriftdeskService.ListSnapshots:input_type -> driftdesk.v1.ListSnapshotsRequest
+	166, // 311: driftdesk.v1.DriftdeskService.TakeSnapshot:input_type -> driftdesk.v1.TakeSnapshotRequest
+	168, // 312: driftdesk.v1.DriftdeskService.DeleteSnapshot:input_type -> driftdesk.v1.DeleteSnapshotRequest
+	170, // 313: driftdesk.v1.DriftdeskService.RollBackDesktop:input_type -> driftdesk.v1.RollBackDesktopRequest
+	172, // 314: driftdesk.v1.DriftdeskService.CloneSnapshot:input_type -> driftdesk.v1.CloneSnapshotRequest
+	178, // 315: driftdesk.v1.DriftdeskService.RequestMove:input_type -> driftdesk.v1.RequestMoveRequest
+	180, // 316: driftdesk.v1.DriftdeskService.WatchMove:input_type -> driftdesk.v1.WatchMoveRequest
+	182, // 317: driftdesk.v1.DriftdeskService.GetFullHash:input_type -> driftdesk.v1.GetFullHashRequest
+	184, // 318: driftdesk.v1.DriftdeskService.CancelMove:input_type -> driftdesk.v1.CancelMoveRequest
+	186, // 319: driftdesk.v1.DriftdeskService.PrepareMove:input_type -> driftdesk.v1.PrepareMoveRequest
+	188, // 320: driftdesk.v1.DriftdeskService.SetUplink:input_type -> driftdesk.v1.SetUplinkRequest
+	202, // 321: driftdesk.v1.DriftdeskService.ListSettings:input_type -> driftdesk.v1.ListSettingsRequest
+	207, // 322: driftdesk.v1.DriftdeskService.SetSetting:input_type -> driftdesk.v1.SetSettingRequest
+	190, // 323: driftdesk.v1.DriftdeskService.ForecastMove:input_type -> driftdesk.v1.ForecastMoveRequest
+	193, // 324: driftdesk.v1.DriftdeskService.StartDrain:input_type -> driftdesk.v1.StartDrainRequest
+	195, // 325: driftdesk.v1.DriftdeskService.EndDrain:input_type -> driftdesk.v1.EndDrainRequest
+	200, // 326: driftdesk.v1.DriftdeskService.ListDrains:input_type -> driftdesk.v1.ListDrainsRequest
+	197, // 327: driftdesk.v1.DriftdeskService.ListHoldings:input_type -> driftdesk.v1.ListHoldingsRequest
+	209, // 328: driftdesk.v1.DriftdeskService.PauseMoves:input_type -> driftdesk.v1.PauseMovesRequest
+	211, // 329: driftdesk.v1.DriftdeskService.RecordPause:input_type -> driftdesk.v1.RecordPauseRequest
+	213, // 330: driftdesk.v1.DriftdeskService.RebalanceSite:input_type -> driftdesk.v1.RebalanceSiteRequest
+	215, // 331: driftdesk.v1.DriftdeskService.AssignDesktop:input_type -> driftdesk.v1.AssignDesktopRequest
+	217, // 332: driftdesk.v1.DriftdeskService.PinDesktop:input_type -> driftdesk.v1.PinDesktopRequest
+	219, // 333: driftdesk.v1.DriftdeskService.IssueToken:input_type -> driftdesk.v1.IssueTokenRequest
+	221, // 334: driftdesk.v1.DriftdeskService.ListTokens:input_type -> driftdesk.v1.ListTokensRequest
+	223, // 335: driftdesk.v1.DriftdeskService.RevokeTokens:input_type -> driftdesk.v1.RevokeTokensRequest
+	225, // 336: driftdesk.v1.DriftdeskService.RecordRevocation:input_type -> driftdesk.v1.RecordRevocationRequest
+	227, // 337: driftdesk.v1.DriftdeskService.ListGateways:input_type -> driftdesk.v1.ListGatewaysRequest
+	15,  // 338: driftdesk.v1.DriftdeskService.ListMembers:input_type -> driftdesk.v1.ListMembersRequest
+	17,  // 339: driftdesk.v1.DriftdeskService.InviteNode:input_type -> driftdesk.v1.InviteNodeRequest
+	19,  // 340: driftdesk.v1.DriftdeskService.JoinCluster:input_type -> driftdesk.v1.JoinClusterRequest
+	21,  // 341: driftdesk.v1.DriftdeskService.ReaddressNode:input_type -> driftdesk.v1.ReaddressNodeRequest
+	23,  // 342: driftdesk.v1.DriftdeskService.ExpelNode:input_type -> driftdesk.v1.ExpelNodeRequest
+	26,  // 343: driftdesk.v1.DriftdeskService.IssueCredential:input_type -> driftdesk.v1.IssueCredentialRequest
+	28,  // 344: driftdesk.v1.DriftdeskService.ListCredentials:input_type -> driftdesk.v1.ListCredentialsRequest
+	30,  // 345: driftdesk.v1.DriftdeskService.RevokeCredentials:input_type -> driftdesk.v1.RevokeCredentialsRequest
+	230, // 346: driftdesk.v1.DriftdeskService.DeclareLost:input_type -> driftdesk.v1.DeclareLostRequest
+	249, // 347: driftdesk.v1.DriftdeskService.ListSightings:input_type -> driftdesk.v1.ListSightingsRequest
+	234, // 348: driftdesk.v1.DriftdeskService.ListCheckpoints:input_type -> driftdesk.v1.ListCheckpointsRequest
+	246, // 349: driftdesk.v1.DriftdeskService.RecordSightings:input_type -> driftdesk.v1.RecordSightingsRequest
+	237, // 350: driftdesk.v1.DriftdeskService.ListLostDesktops:input_type -> driftdesk.v1.ListLostDesktopsRequest
+	239, // 351: driftdesk.v1.DriftdeskService.RecoverDesktop:input_type -> driftdesk.v1.RecoverDesktopRequest
+	241, // 352: driftdesk.v1.DriftdeskService.PlanCopy:input_type -> driftdesk.v1.PlanCopyRequest
+	243, // 353: driftdesk.v1.DriftdeskService.CopyCheckpoint:input_type -> driftdesk.v1.CopyCheckpointRequest
+	251, // 354: driftdesk.v1.DriftdeskService.RecoverSite:input_type -> driftdesk.v1.RecoverSiteRequest
+	136, // 355: driftdesk.v1.DriftdeskService.ConfirmRestore:input_type -> driftdesk.v1.ConfirmRestoreRequest
+	66,  // 356: driftdesk.v1.ForecastService.ForecastRush:input_type -> driftdesk.v1.ForecastRushRequest
+	86,  // 357: driftdesk.v1.DriftdeskService.Status:output_type -> driftdesk.v1.StatusResponse
+	162, // 358: driftdesk.v1.DriftdeskService.GetRevision:output_type -> driftdesk.v1.GetRevisionResponse
+	84,  // 359: driftdesk.v1.DriftdeskService.ListEvents:output_type -> driftdesk.v1.ListEventsResponse
+	44,  // 360: driftdesk.v1.DriftdeskService.ObserveSite:output_type -> driftdesk.v1.ObserveSiteResponse
+	47,  // 361: driftdesk.v1.DriftdeskService.WatchSites:output_type -> driftdesk.v1.WatchSitesResponse
+	49,  // 362: driftdesk.v1.DriftdeskService.SearchDesktops:output_type -> driftdesk.v1.SearchDesktopsResponse
+	52,  // 363: driftdesk.v1.DriftdeskService.ListMoves:output_type -> driftdesk.v1.ListMovesResponse
+	56,  // 364: driftdesk.v1.DriftdeskService.ReportRush:output_type -> driftdesk.v1.ReportRushResponse
+	61,  // 365: driftdesk.v1.DriftdeskService.MeasureRush:output_type -> driftdesk.v1.MeasureRushResponse
+	71,  // 366: driftdesk.v1.DriftdeskService.ListStandbys:output_type -> driftdesk.v1.ListStandbysResponse
+	75,  // 367: driftdesk.v1.DriftdeskService.GetImageSkew:output_type -> driftdesk.v1.GetImageSkewResponse
+	80,  // 368: driftdesk.v1.DriftdeskService.ListLayers:output_type -> driftdesk.v1.ListLayersResponse
+	88,  // 369: driftdesk.v1.DriftdeskService.ImportImage:output_type -> driftdesk.v1.ImportImageResponse
+	90,  // 370: driftdesk.v1.DriftdeskService.StackImage:output_type -> driftdesk.v1.StackImageResponse
+	92,  // 371: driftdesk.v1.DriftdeskService.InspectImage:output_type -> driftdesk.v1.InspectImageResponse
+	107, // 372: driftdesk.v1.DriftdeskService.ListImages:output_type -> driftdesk.v1.ListImagesResponse
+	94,  // 373: driftdesk.v1.DriftdeskService.PushImage:output_type -> driftdesk.v1.PushImageResponse
+	96,  // 374: driftdesk.v1.DriftdeskService.RemoveImage:output_type -> driftdesk.v1.RemoveImageResponse
+	103, // 375: driftdesk.v1.DriftdeskService.VerifyImage:output_type -> driftdesk.v1.VerifyImageResponse
+	98,  // 376: driftdesk.v1.DriftdeskService.FindImage:output_type -> driftdesk.v1.FindImageResponse
+	100, // 377: driftdesk.v1.DriftdeskService.RecordImage:output_type -> driftdesk.v1.RecordImageResponse
+	105, // 378: driftdesk.v1.DriftdeskService.VerifyLayers:output_type -> driftdesk.v1.VerifyLayersResponse
+	111, // 379: driftdesk.v1.DriftdeskService.CreateDesktop:output_type -> driftdesk.v1.CreateDesktopResponse
+	110, // 380: driftdesk.v1.DriftdeskService.HoldName:output_type -> driftdesk.v1.HoldNameResponse
+	113, // 381: driftdesk.v1.DriftdeskService.ListDesktops:output_type -> driftdesk.v1.ListDesktopsResponse
+	115, // 382: driftdesk.v1.DriftdeskService.GetDesktop:output_type -> driftdesk.v1.GetDesktopResponse
+	117, // 383: driftdesk.v1.DriftdeskService.StartDesktop:output_type -> driftdesk.v1.StartDesktopResponse
+	129, // 384: driftdesk.v1.DriftdeskService.StopDesktop:output_type -> driftdesk.v1.StopDesktopResponse
+	119, // 385: driftdesk.v1.DriftdeskService.RestartDesktop:output_type -> driftdesk.v1.RestartDesktopResponse
+	121, // 386: driftdesk.v1.DriftdeskService.SleepDesktop:output_type -> driftdesk.v1.SleepDesktopResponse
+	123, // 387: driftdesk.v1.DriftdeskService.StayAwake:output_type -> driftdesk.v1.StayAwakeResponse
+	125, // 388: driftdesk.v1.DriftdeskService.SetSleepAfter:output_type -> driftdesk.v1.SetSleepAfterResponse
+	127, // 389: driftdesk.v1.DriftdeskService.ListOwnDesktops:output_type -> driftdesk.v1.ListOwnDesktopsResponse
+	131, // 390: driftdesk.v1.DriftdeskService.SetHardware:output_type -> driftdesk.v1.SetHardwareResponse
+	133, // 391: driftdesk.v1.DriftdeskService.DeleteDesktop:output_type -> driftdesk.v1.DeleteDesktopResponse
+	135, // 392: driftdesk.v1.DriftdeskService.RestoreDesktop:output_type -> driftdesk.v1.RestoreDesktopResponse
+	139, // 393: driftdesk.v1.DriftdeskService.ChooseCopy:output_type -> driftdesk.v1.ChooseCopyResponse
+	141, // 394: driftdesk.v1.DriftdeskService.EraseDesktop:output_type -> driftdesk.v1.EraseDesktopResponse
+	143, // 395: driftdesk.v1.DriftdeskService.ListDeleted:output_type -> driftdesk.v1.ListDeletedResponse
+	155, // 396: driftdesk.v1.DriftdeskService.SetCommute:output_type -> driftdesk.v1.SetCommuteResponse
+	151, // 397: driftdesk.v1.DriftdeskService.Book:output_type -> driftdesk.v1.BookResponse
+	154, // 398: driftdesk.v1.DriftdeskService.ExpectReboot:output_type -> driftdesk.v1.ExpectRebootResponse
+	175, // 399: driftdesk.v1.DriftdeskService.ExportDisk:output_type -> driftdesk.v1.ExportDiskResponse
+	177, // 400: driftdesk.v1.DriftdeskService.OpenDisk:output_type -> driftdesk.v1.OpenDiskResponse
+	165, // 401: driftdesk.v1.DriftdeskService.ListSnapshots:output_type -> driftdesk.v1.ListSnapshotsResponse
+	167, // 402: driftdesk.v1.DriftdeskService.TakeSnapshot:output_type -> driftdesk.v1.TakeSnapshotResponse
+	169, // 403: driftdesk.v1.DriftdeskService.DeleteSnapshot:output_type -> driftdesk.v1.DeleteSnapshotResponse
+	171, // 404: driftdesk.v1.DriftdeskService.RollBackDesktop:output_type -> driftdesk.v1.RollBackDesktopResponse
+	173, // 405: driftdesk.v1.DriftdeskService.CloneSnapshot:output_type -> driftdesk.v1.CloneSnapshotResponse
+	179, // 406: driftdesk.v1.DriftdeskService.RequestMove:output_type -> driftdesk.v1.RequestMoveResponse
+	181, // 407: driftdesk.v1.DriftdeskService.WatchMove:output_type -> driftdesk.v1.WatchMoveResponse
+	183, // 408: driftdesk.v1.DriftdeskService.GetFullHash:output_type -> driftdesk.v1.GetFullHashResponse
+	185, // 409: driftdesk.v1.DriftdeskService.CancelMove:output_type -> driftdesk.v1.CancelMoveResponse
+	187, // 410: driftdesk.v1.DriftdeskService.PrepareMove:output_type -> driftdesk.v1.PrepareMoveResponse
+	189, // 411: driftdesk.v1.DriftdeskService.SetUplink:output_type -> driftdesk.v1.SetUplinkResponse
+	203, // 412: driftdesk.v1.DriftdeskService.ListSettings:output_type -> driftdesk.v1.ListSettingsResponse
+	208, // 413: driftdesk.v1.DriftdeskService.SetSetting:output_type -> driftdesk.v1.SetSettingResponse
+	191, // 414: driftdesk.v1.DriftdeskService.ForecastMove:output_type -> driftdesk.v1.ForecastMoveResponse
+	194, // 415: driftdesk.v1.DriftdeskService.StartDrain:output_type -> driftdesk.v1.StartDrainResponse
+	196, // 416: driftdesk.v1.DriftdeskService.EndDrain:output_type -> driftdesk.v1.EndDrainResponse
+	201, // 417: driftdesk.v1.DriftdeskService.ListDrains:output_type -> driftdesk.v1.ListDrainsResponse
+	198, // 418: driftdesk.v1.DriftdeskService.ListHoldings:output_type -> driftdesk.v1.ListHoldingsResponse
+	210, // 419: driftdesk.v1.DriftdeskService.PauseMoves:output_type -> driftdesk.v1.PauseMovesResponse
+	212, // 420: driftdesk.v1.DriftdeskService.RecordPause:output_type -> driftdesk.v1.RecordPauseResponse
+	214, // 421: driftdesk.v1.DriftdeskService.RebalanceSite:output_type -> driftdesk.v1.RebalanceSiteResponse
+	216, // 422: driftdesk.v1.DriftdeskService.AssignDesktop:output_type -> driftdesk.v1.AssignDesktopResponse
+	218, // 423: driftdesk.v1.DriftdeskService.PinDesktop:output_type -> driftdesk.v1.PinDesktopResponse
+	220, // 424: driftdesk.v1.DriftdeskService.IssueToken:output_type -> driftdesk.v1.IssueTokenResponse
+	222, // 425: driftdesk.v1.DriftdeskService.ListTokens:output_type -> driftdesk.v1.ListTokensResponse
+	224, // 426: driftdesk.v1.DriftdeskService.RevokeTokens:output_type -> driftdesk.v1.RevokeTokensResponse
+	226, // 427: driftdesk.v1.DriftdeskService.RecordRevocation:output_type -> driftdesk.v1.RecordRevocationResponse
+	228, // 428: driftdesk.v1.DriftdeskService.ListGateways:output_type -> driftdesk.v1.ListGatewaysResponse
+	16,  // 429: driftdesk.v1.DriftdeskService.ListMembers:output_type -> driftdesk.v1.ListMembersResponse
+	18,  // 430: driftdesk.v1.DriftdeskService.InviteNode:output_type -> driftdesk.v1.InviteNodeResponse
+	20,  // 431: driftdesk.v1.DriftdeskService.JoinCluster:output_type -> driftdesk.v1.JoinClusterResponse
+	22,  // 432: driftdesk.v1.DriftdeskService.ReaddressNode:output_type -> driftdesk.v1.ReaddressNodeResponse
+	24,  // 433: driftdesk.v1.DriftdeskService.ExpelNode:output_type -> driftdesk.v1.ExpelNodeResponse
+	27,  // 434: driftdesk.v1.DriftdeskService.IssueCredential:output_type -> driftdesk.v1.IssueCredentialResponse
+	29,  // 435: driftdesk.v1.DriftdeskService.ListCredentials:output_type -> driftdesk.v1.ListCredentialsResponse
+	31,  // 436: driftdesk.v1.DriftdeskService.RevokeCredentials:output_type -> driftdesk.v1.RevokeCredentialsResponse
+	231, // 437: driftdesk.v1.DriftdeskService.DeclareLost:output_type -> driftdesk.v1.DeclareLostResponse
+	250, // 438: driftdesk.v1.DriftdeskService.ListSightings:output_type -> driftdesk.v1.ListSightingsResponse
+	235, // 439: driftdesk.v1.DriftdeskService.ListCheckpoints:output_type -> driftdesk.v1.ListCheckpointsResponse
+	247, // 440: driftdesk.v1.DriftdeskService.RecordSightings:output_type -> driftdesk.v1.RecordSightingsResponse
+	238, // 441: driftdesk.v1.DriftdeskService.ListLostDesktops:output_type -> driftdesk.v1.ListLostDesktopsResponse
+	240, // 442: driftdesk.v1.DriftdeskService.RecoverDesktop:output_type -> driftdesk.v1.RecoverDesktopResponse
+	242, // 443: driftdesk.v1.DriftdeskService.PlanCopy:output_type -> driftdesk.v1.PlanCopyResponse
+	244, // 444: driftdesk.v1.DriftdeskService.CopyCheckpoint:output_type -> driftdesk.v1.CopyCheckpointResponse
+	252, // 445: driftdesk.v1.DriftdeskService.RecoverSite:output_type -> driftdesk.v1.RecoverSiteResponse
+	137, // 446: driftdesk.v1.DriftdeskService.ConfirmRestore:output_type -> driftdesk.v1.ConfirmRestoreResponse
+	67,  // 447: driftdesk.v1.ForecastService.ForecastRush:output_type -> driftdesk.v1.ForecastRushResponse
+	357, // [357:448] is the sub-list for method output_type
+	266, // [266:357] is the sub-list for method input_type
+	266, // [266:266] is the sub-list for extension type_name
+	266, // [266:266] is the sub-list for extension extendee
+	0,   // [0:266] is the sub-list for field type_name
 }
 
 func init() { file_driftdesk_v1_driftdesk_proto_init() }
@@ -21168,7 +21434,7 @@ func file_driftdesk_v1_driftdesk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftdesk_v1_driftdesk_proto_rawDesc), len(file_driftdesk_v1_driftdesk_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   259,
+			NumMessages:   263,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

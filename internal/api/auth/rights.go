@@ -45,6 +45,7 @@ var rights = map[string]right{
 	apiv1.DriftdeskServicePlanCopyProcedure:         {role: pki.Viewer},
 	apiv1.DriftdeskServiceListSightingsProcedure:    {role: pki.Viewer},
 	apiv1.DriftdeskServiceListCheckpointsProcedure:  {role: pki.Viewer},
+	apiv1.DriftdeskServiceListHoldingsProcedure:     {role: pki.Viewer},
 	apiv1.DriftdeskServiceListDrainsProcedure:       {role: pki.Viewer},
 	apiv1.DriftdeskServiceListEventsProcedure:       {role: pki.Viewer, anytime: true},
 	apiv1.DriftdeskServiceForecastMoveProcedure:     {role: pki.Helpdesk},

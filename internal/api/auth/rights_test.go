@@ -36,7 +36,7 @@ func TestEveryProcedureForEveryRole(t *testing.T) {
 
 	// These hold whatever the rules are changed to.
 	for role, names := range map[pki.Role]string{
-		pki.Viewer: `GetDesktop GetImageSkew ListDeleted ListDesktops ListDrains ListEvents ListImages ListLayers ListMembers ListSettings ListStandbys ListTokens
+		pki.Viewer: `GetDesktop GetImageSkew ListDeleted ListDesktops ListDrains ListEvents ListHoldings ListImages ListLayers ListMembers ListSettings ListStandbys ListTokens
 			ListCheckpoints ListLostDesktops PlanCopy ListSightings ListMoves MeasureRush ObserveSite ReportRush SearchDesktops Status WatchMove WatchSites`,
 		pki.Helpdesk: "Book CancelMove ExpectReboot ForecastMove GetRevision PinDesktop PrepareMove RecordRevocation RecoverSite RequestMove RevokeTokens StartDesktop StopDesktop",
 		pki.Admin: `AssignDesktop ChooseCopy ConfirmRestore CopyCheckpoint CreateDesktop DeclareLost DeleteDesktop EndDrain EraseDesktop ExpelNode ExportDisk ImportImage InviteNode IssueCredential IssueToken

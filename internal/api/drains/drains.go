@@ -21,6 +21,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/images"
 	"github.com/driftdesk/driftdesk/internal/api/local"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/memo"
 	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/site"
@@ -48,6 +49,8 @@ type Drainer struct {
 
 	// Desktop is the API's GetDesktop.
 	Desktop func(context.Context, *apiv1.GetDesktopRequest) (*apiv1.GetDesktopResponse, error)
+
+	weighed memo.Map[time.Time, *apiv1.Drain] // by when the site's drain began
 }
 
 // StartDrain begins to empty a node or a site.
@@ -177,7 +180,7 @@ func (s *Drainer) drains(ctx context.Context) (drains []*apiv1.Drain, err error)
 			s.awaitCopies(ctx, node, drains[i])
 		}
 		if drains[i].GetTarget() == string(s.Self.Site()) && drains[i].GetDesktops() == 0 {
-			s.Images.WeighLastCopies(ctx, drains[i])
+			weighKinds(ctx, drains[i], s.weighers())
 		}
 		if drains[i].GetDone() && drains[i].GetRemoving() {
 			err = cmp.Or(err, s.Images.AwaitLayers(ctx, cluster.Node(drains[i].GetTarget()), drains[i]))

@@ -81,6 +81,8 @@ var codes = []struct {
 	{snapshots.ErrPledged, connect.CodeResourceExhausted},
 	{snapshots.ErrDoesNotFit, connect.CodeResourceExhausted},
 	{snapshots.ErrNoRoom, connect.CodeResourceExhausted},
+	{snapshots.ErrChurned, connect.CodeResourceExhausted},
+	{snapshots.ErrUnsure, connect.CodeUnavailable},
 	{snapshots.ErrUnsteady, connect.CodeUnavailable},
 	{ledger.ErrRollingBack, connect.CodeUnavailable},
 	{ledger.ErrNotHere, connect.CodeUnavailable},

@@ -25,9 +25,13 @@ func (s *Rescuer) planLost(ctx context.Context, known recovery.Sightings, lost .
 		nodes = append(nodes, s.Roster.Nodes(site)...)
 	}
 	q, latest := &apiv1.ListCheckpointsRequest{Names: field.Each(desktops, (*apiv1.LostDesktop).GetName)}, map[string]*apiv1.LatestSnapshot{}
-	for _, r := range fleet.Gather(ctx, nodes, fleet.AnswerWithin/2, func(ctx context.Context, node cluster.Node) (*apiv1.ListCheckpointsResponse, error) {
+	var unheard []string
+	for i, r := range fleet.Gather(ctx, nodes, fleet.AnswerWithin/2, func(ctx context.Context, node cluster.Node) (*apiv1.ListCheckpointsResponse, error) {
 		return fleet.AtNode(ctx, s.Fleet, node, fleet.Peer.ListCheckpoints, q)
 	}) {
+		if r.Err != nil {
+			unheard = append(unheard, string(nodes[i]))
+		}
 		for _, snap := range r.Value.GetSnapshots() {
 			if id := snap.GetDesktopId(); latest[id] == nil || snap.GetSerial() > latest[id].GetSerial() {
 				latest[id] = snap
@@ -36,7 +40,7 @@ func (s *Rescuer) planLost(ctx context.Context, known recovery.Sightings, lost .
 	}
 	for _, d := range desktops {
 		snap := latest[d.GetId()]
-		d.Snapshot = snap.GetSnapshot()
+		d.Snapshot, d.UnheardNodes = snap.GetSnapshot(), unheard
 		for _, c := range d.GetCheckpoints() {
 			later := snap.GetEpoch() > c.GetEpoch() || d.GetSnapshot().GetTaken().AsTime().After(c.GetAsOf().AsTime())
 			c.BehindSnapshot = snap != nil && later && snap.GetRoot() != c.GetRoot()

@@ -201,6 +201,8 @@ func (s *Rescuer) discardAtKeeper(ctx context.Context, q *apiv1.RecoverDesktopRe
 	switch {
 	case err != nil:
 		return nil, err
+	case len(keepers) > 0 && d.GetSnapshot() == nil:
+		return nil, fault.Errorf(connect.CodeFailedPrecondition, "desktop %s has snapshots at %s that the plan did not show, so nothing was done: read it again", d.GetName(), prose.Enumerate(keepers))
 	case len(able) == 0:
 		return nil, fault.Errorf(connect.CodeFailedPrecondition, "desktop %s has no standby, and its name is free already", d.GetName())
 	case slices.Contains(able, string(s.Self.Site())):

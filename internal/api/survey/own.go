@@ -15,6 +15,7 @@ func (s *Surveyor) OwnAlarms(found *alarm.List) {
 	s.Members.Alarms(found)
 	s.lookupAlarm(found)
 	s.Site.Do(func() {
+		s.snapshotAlarms(found)
 		if s.Site.Agent.Doubled() {
 			found.Raise(alarm.NodeDoubled, s.Self, "another machine runs with the name and the keys of %s", s.Self)
 		}

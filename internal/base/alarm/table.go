@@ -71,6 +71,10 @@ var (
 		"A node's disk is nearly full, so writes wait.", "Grow its file system, or erase or move desktops.")
 	SnapshotsThinned = row("snapshots-thinned", Nodes, Warning, 0, "snapshots.md#when-disk-runs-short",
 		"A node lacks the disk for its snapshots.", "Free some space.")
+	SnapshotsUnclaimed = row("snapshots-unclaimed", Desktops, Warning, hour, "snapshots.md#snapshots-that-no-desktop-claims",
+		"A node has snapshots of a desktop that no site has.", "Save any that you want with 'driftdesk node export', and remove their folders.")
+	SnapshotsMissed = row("snapshots-missed", Desktops, Warning, 0, "snapshots.md#how-long-they-are-kept",
+		"The schedule cannot take a desktop's snapshots.", "Mend what the alarm names.")
 	PathCut = row("path-cut", Nodes, Warning, 2*minute, "sick-nodes.md#a-path-that-is-cut",
 		"A node reaches some others only indirectly, or with small packets.", "Run 'driftdesk doctor' on it.")
 	LookupFails = row("lookup-fails", Nodes, Warning, 10*minute, "sick-nodes.md#a-path-that-is-cut",

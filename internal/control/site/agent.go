@@ -146,7 +146,7 @@ func Open(cfg Config) (*Agent, error) {
 	if err != nil {
 		return nil, err
 	}
-	if a.shelf, err = snapshots.Open(a.node, shelfPort{a}, snapshots.Config{FS: cfg.FS, Dir: cfg.Dir, Folders: a.folders, Schedule: a.schedule(), Ship: cfg.Ship, Measure: cfg.Measure, ScrubEvery: cfg.ScrubEvery, Speaks: cfg.Speaks}); err != nil {
+	if a.shelf, err = snapshots.Open(a.node, shelfPort{a}, snapshots.Config{FS: cfg.FS, ReserveFS: cfg.LedgerFS, Dir: cfg.Dir, Folders: a.folders, Schedule: a.schedule(), Ship: cfg.Ship, Measure: cfg.Measure, ScrubEvery: cfg.ScrubEvery, Speaks: cfg.Speaks}); err != nil {
 		return nil, err
 	}
 	a.saves = saves.Open(a.node, cfg.Saves, cfg.ScrubEvery)

@@ -52,6 +52,7 @@ var Messages = wire.NewUnion(map[byte]any{
 
 	210: Evicted{},
 	200: snapshots.Ask{}, 201: snapshots.Holds{}, 202: snapshots.Order{}, 203: snapshots.Nudge{}, 204: snapshots.AskPart{}, 205: snapshots.Part{}, 206: snapshots.NoPart{}, 207: snapshots.Erased{},
+	82: snapshots.AskDeletions{}, 83: snapshots.Deletions{}, 84: snapshots.Disowned{},
 
 	215: vouch.Ask{}, 216: vouch.Answer{},
 
@@ -66,7 +67,7 @@ func Lane(msg any) wan.Lane {
 	switch msg.(type) {
 	case consensus.Raft, consensus.Census, consensus.Standing, consensus.Reset, consensus.Leaving, consensus.Ticket, Heartbeat:
 		return wan.Control
-	case Sounding, replica.Message, copies.Checkpoint, copies.AskKept, copies.Kept, copies.Borrow, copies.AskPart, copies.Part, snapshots.Part:
+	case Sounding, replica.Message, copies.Checkpoint, copies.AskKept, copies.Kept, copies.Borrow, copies.AskPart, copies.Part, snapshots.Part, snapshots.Deletions:
 		return wan.Bulk
 	case handoff.Release, handoff.No, handoff.Inquiry, handoff.Verdict, handoff.Closed, handoff.Doubt, handoff.Cede:
 		return wan.Relayed

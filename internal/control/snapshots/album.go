@@ -2,14 +2,12 @@ package snapshots
 
 import (
 	"errors"
-	"path"
 	"slices"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/wire"
-	"github.com/driftdesk/driftdesk/internal/control/copies"
 	"github.com/driftdesk/driftdesk/internal/control/directory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/storage/archive"
@@ -17,9 +15,6 @@ import (
 )
 
 const (
-	// keptDeleted bounds the deletions that an album remembers, for nodes that have missed them.
-	keptDeleted = 128
-
 	// mostRepairs bounds the blocks of the replica that one finding of damage has mended. The next scrub finds any others.
 	mostRepairs = 256
 
@@ -58,6 +53,7 @@ type album struct {
 	fetch *fetch
 
 	contact
+	deletions
 }
 
 // contact is how an album stands with its curator.
@@ -68,6 +64,7 @@ type contact struct {
 	record   *ledger.Desktop // likewise
 	nudgeAt  clock.Time
 	nudges   int // since then
+	disowned int // how many of those have found that no site has the desktop
 }
 
 type job struct {
@@ -108,7 +105,7 @@ func (a *album) work(work func(*archive.Archive) error, done func(error)) {
 
 func (a *album) nextJob() {
 	j, ar, fs := a.jobs[0], a.archive, a.cfg.FS
-	dir, storeDir := path.Join(a.dir(), copies.Folder(a.Name, a.ID)), a.cfg.Folders.DiskDir(a.Name, a.ID)
+	dir, storeDir := a.Folder(a.Desktop), a.cfg.Folders.DiskDir(a.Name, a.ID)
 	var contents archive.Contents
 	var unopened error
 	err := errUnopened
@@ -146,31 +143,23 @@ func (a *album) adopt(c archive.Contents) {
 		a.suspect = slices.DeleteFunc(slices.Clone(a.suspect), func(id ID) bool { return !a.holds(id) })
 	}
 	if a.contents.Note == nil && c.Note != nil {
-		deleted := a.note.Deleted
-		a.note = note{}
-		_ = wire.Decode(c.Note, &a.note)
-		a.noteDeleted(deleted)
+		var stored note
+		_ = wire.Decode(c.Note, &stored)
+		a.note.Spec, a.stored = stored.Spec, Tally{}
+		a.noteDeleted(stored.Deleted)
+		for _, id := range stored.Deleted {
+			a.stored = a.stored.with(id)
+		}
 	}
 	a.contents = c
 }
 
-// noteDeleted reports whether any of the deletions is news.
-func (a *album) noteDeleted(deleted []ID) (news bool) {
-	for _, id := range deleted {
-		if !slices.Contains(a.note.Deleted, id) {
-			a.note.Deleted, news = append(slices.Clip(a.note.Deleted), id), true
-		}
-	}
-	a.note.Deleted = a.note.Deleted[max(len(a.note.Deleted)-keptDeleted, 0):]
-	return news
-}
-
-// nextNote returns the note for the archive's next change.
-func (a *album) nextNote() []byte {
+// nextNote returns the note for the archive's next change, with any further deletions.
+func (a *album) nextNote(deleted ...ID) []byte {
 	if a.wanted(a.Desktop) {
 		a.note.Spec = a.node.State().Desktop(a.Name).Spec
 	}
-	return wire.Append(nil, a.note)
+	return wire.Append(nil, note{a.note.Spec, slices.Concat(a.note.Deleted, slices.DeleteFunc(deleted, func(id ID) bool { return a.deleted[id] }))})
 }
 
 // failed takes any error, from reading the snapshot with an ID or from other work. Snapshots share blocks, so damage puts them all in doubt.
@@ -216,7 +205,7 @@ func (a *album) loaded(then func()) {
 func (a *album) tend() {
 	idle := len(a.jobs) == 0 && a.node.Now() >= a.rested
 	switch ended := a.node.Current() && a.node.State().Ended(a.Name, a.ID); {
-	case ended || a.ending || a.archive != nil && idle && len(a.held) == 0 && !a.wanted(a.Desktop):
+	case ended || a.ending || idle && a.spent():
 		a.remove(idle)
 	case a.archive == nil && idle:
 		a.loaded(func() {})
@@ -226,8 +215,14 @@ func (a *album) tend() {
 		if idle {
 			a.settle()
 			a.scrub()
+			a.lookForFolder()
 		}
 	}
+}
+
+// spent reports whether the node has no replica, and nothing here that others may lack.
+func (a *album) spent() bool {
+	return a.archive != nil && len(a.held) == 0 && a.passed == a.tally && !a.wanted(a.Desktop)
 }
 
 func (a *album) remove(idle bool) {
@@ -284,7 +279,7 @@ func (a *album) keepInTouch() {
 		a.standing, a.record, a.round, a.nudges = standing, rec, 0, 0
 		a.nudgeAt = now.Add(a.spread())
 	}
-	if now >= a.nudgeAt && len(a.held) > 0 && a.node.Current() {
+	if now >= a.nudgeAt && len(a.held)+a.tally.Count > 0 && a.node.Current() {
 		a.nudge()
 	}
 }
@@ -296,11 +291,9 @@ func rearranged(was, rec *ledger.Desktop) bool {
 // nudge asks the curator for a survey: first the last one, and then, ever more seldom, whichever node now has that part.
 func (a *album) nudge() {
 	rec := a.node.State().Desktop(a.Name)
-	a.nudgeAt = a.node.Now().Add(min(tendEvery<<min(a.nudges, 16), a.cfg.Schedule.period()))
-	if a.nudges++; a.nudges > 1 && !a.wanted(a.Desktop) { // which know of its erasure even if the name has another desktop by now
-		for _, site := range a.node.State().Registrars(a.Name) {
-			a.node.SendSite(site, a.nudges, Nudge{a.Desktop})
-		}
+	a.nudgeAt = a.node.Now().Add(min(tendEvery<<min(a.nudges, 16), a.cfg.Schedule.period(), a.patience()))
+	if a.nudges++; a.nudges > 1 && !a.wanted(a.Desktop) {
+		a.askForGrave()
 	}
 	switch {
 	case rec.Host.Node != "" && (rec.Presence == ledger.Resident || a.node.State().Orphaned(rec)):
@@ -311,6 +304,8 @@ func (a *album) nudge() {
 		a.port.Find(a.Name, func(host cluster.Node, err error) {
 			if erased, ok := errors.AsType[*directory.ErasedError](err); ok && erased.ID == a.ID && !a.wanted(a.Desktop) {
 				a.ending = true // by a site that, since a recovery, knew nothing of this one
+			} else if errors.Is(err, directory.ErrNotFound) {
+				a.disowned++
 			} else if err == nil {
 				a.node.Send(host, Nudge{a.Desktop})
 			}

@@ -49,6 +49,7 @@ type curator struct {
 
 	slot     int64 // the schedule's last that has been seen to
 	takes    int   // under way
+	delay    delay
 	rollback *rollback
 
 	writerless clock.Time    // since when a rollback has waited for a writer
@@ -113,27 +114,6 @@ func (s *Shelf) Need(name string, id ID) {
 	}
 }
 
-// Delete durably notes that a snapshot of a desktop which this node hosts is deleted. The next survey tells the other nodes.
-func (s *Shelf) Delete(name string, id ID, done func(error)) {
-	c, err := s.hosted(name)
-	if err == nil && slices.Contains(inUse(c.record()), id) {
-		err = c.record().ErrIfRollingBack()
-	}
-	if err != nil {
-		done(err)
-		return
-	}
-	a := s.newAlbum(c.Desktop)
-	a.loaded(func() {
-		a.noteDeleted([]ID{id})
-		a.drop([]ID{id}, func(err error) {
-			a.reclaims = true
-			c.stir(0)
-			done(err)
-		})
-	})
-}
-
 // inUse returns the snapshots that a rollback under way needs.
 func inUse(rec *ledger.Desktop) []ID {
 	if !rec.RollingBack() {
@@ -172,7 +152,7 @@ func (c *curator) follow() {
 	if c.searches() {
 		c.stir(firstRetry + 4*c.spread())
 	}
-	if moved := rec.Offsite.Site != was.Offsite.Site || len(rec.Standbys) != len(was.Standbys) || rearranged(was, rec) || rec.Held != was.Held; moved && c.catalog != nil && len(c.catalog.Snapshots) > 0 {
+	if moved := rec.Offsite.Site != was.Offsite.Site || len(rec.Standbys) != len(was.Standbys) || rearranged(was, rec) || rec.Held != was.Held; moved && c.catalog != nil && len(c.catalog.Snapshots)+len(c.catalog.deleted) > 0 {
 		c.stir(c.spread())
 	}
 }
@@ -259,7 +239,7 @@ func (c *curator) hear(found *Catalog) {
 func (c *curator) act(found *Catalog) {
 	rec, now, schedule := c.record(), c.node.Now(), c.cfg.Schedule
 	maps.DeleteFunc(c.needs, func(_ ID, until clock.Time) bool { return now > until })
-	p := &plan{Catalog: found, needed: slices.AppendSeq(inUse(rec), maps.Keys(c.needs)), homes: c.homes(), presumed: func(snap Snapshot) (sites int) {
+	p := &plan{Catalog: found, needed: slices.Concat(slices.AppendSeq(inUse(rec), maps.Keys(c.needs)), found.stranded()), homes: c.homes(), presumed: func(snap Snapshot) (sites int) {
 		for _, site := range found.Silent {
 			if h := c.heard[site]; now.Sub(h.at) < restPeriods*schedule.period() && slices.Contains(h.held, snap.ID) {
 				sites++

@@ -33,3 +33,14 @@ func (s *Shelf) erased(d Desktop) {
 		a.tend()
 	}
 }
+
+// askForGrave asks the sites that know of an erasure even if the name has another desktop by now. Once no site has the desktop, that may be any.
+func (a *album) askForGrave() {
+	sites := a.node.State().Registrars(a.Name)
+	if a.disowned > 0 {
+		sites = ledger.Except(a.node.Roster.Sites(), a.node.State().Lost()...)
+	}
+	for _, site := range sites {
+		a.node.SendSite(site, a.nudges, Nudge{a.Desktop})
+	}
+}

@@ -56,7 +56,7 @@ type request struct {
 // nextFetch begins the first of the wants whose turn has come. One that is more pressing displaces the fetch under way.
 func (a *album) nextFetch() {
 	a.wants = slices.DeleteFunc(a.wants, func(w Want) bool {
-		return a.holds(w.Snapshot.ID) || slices.Contains(a.note.Deleted, w.Snapshot.ID) || len(w.Lenders) == 0 || !a.takes(w)
+		return a.holds(w.Snapshot.ID) || a.deleted[w.Snapshot.ID] || len(w.Lenders) == 0 || !a.takes(w)
 	})
 	if f := a.fetch; f != nil && !a.takes(f.want) {
 		f.end()

@@ -1,6 +1,7 @@
 package snapshots
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -16,6 +17,9 @@ type Order struct {
 	Drop    []ID   `cbor:",omitempty"`
 	Deleted []ID   `cbor:",omitempty"`
 	Fetch   []Want `cbor:",omitempty"` // in place of any that it has yet to begin
+
+	Teller cluster.Node `cbor:",omitempty"` // to be asked for its deletions
+	Passed Tally        `cbor:",omitzero"`  // its deletions, which two nodes of a site keep beside their replicas
 }
 
 // A Want is a snapshot to be fetched.
@@ -54,10 +58,11 @@ func (p *plan) order(node cluster.Node) *Order {
 
 func (p *plan) make() {
 	p.orders = map[cluster.Node]*Order{}
-	// Albums forget old deletions in different orders, so only those are spread that some node has yet to act on.
+	p.spreadDeletions()
+	// An order itself brings only the deletions that some node has yet to act on. A node of protocol version 6 learns no others.
 	fresh := slices.DeleteFunc(slices.Clone(p.deleted), func(id ID) bool { return len(p.Nodes(id)) == 0 })
 	for _, h := range p.Holders {
-		if gone := slices.DeleteFunc(slices.Concat(fresh, p.outlived(h)), func(id ID) bool { return !h.holds(id) }); len(gone) > 0 {
+		if gone := slices.DeleteFunc(slices.Concat(fresh, p.outlived(h)), func(id ID) bool { return !h.holds(id) }); len(gone) > 0 || h.Standing.counts() && len(without(fresh, h.deleted)) > 0 {
 			p.order(h.Node).Drop, p.order(h.Node).Deleted = gone, fresh
 		}
 	}
@@ -153,13 +158,20 @@ func (s *Shelf) obey(from cluster.Node, o Order) {
 	if a == nil || a.ending || a.round != o.Round || a.standing != standing {
 		return
 	}
-	if a.round, a.wants = 0, slices.Clone(o.Fetch); a.noteDeleted(o.Deleted) || len(o.Drop) > 0 {
-		mending := len(a.suspect) > 0
-		a.drop(o.Drop, func(err error) {
-			if a.reclaims = a.reclaims || len(o.Deleted) > 0; err == nil && mending {
-				a.nudge()
-			}
-		})
+	a.round, a.wants, a.passed, a.teller = 0, slices.Clone(o.Fetch), o.Passed, cmp.Or(o.Teller, a.teller)
+	mending := len(a.suspect) > 0
+	dropped := func(err error) {
+		if err == nil && mending {
+			a.nudge()
+		}
+	}
+	if a.noteDeleted(o.Deleted) || slices.ContainsFunc(o.Drop, func(id ID) bool { return a.deleted[id] }) {
+		a.dropDeleted(o.Drop, dropped)
+	} else if len(o.Drop) > 0 {
+		a.drop(o.Drop, dropped)
+	}
+	if o.Teller != "" {
+		a.loaded(func() { s.node.Send(o.Teller, AskDeletions{a.Desktop, a.tally}) })
 	}
 	a.nextFetch()
 }

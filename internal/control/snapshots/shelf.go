@@ -40,11 +40,12 @@ type Port interface {
 
 // Config says what a Shelf works with.
 type Config struct {
-	FS       vfs.FS
-	Dir      string // the node's data folder
-	Folders  *copies.Folders
-	Schedule Schedule
-	Ship     Ship // may be nil
+	FS        vfs.FS
+	ReserveFS vfs.FS // FS with a claim on the last of its space
+	Dir       string // the node's data folder
+	Folders   *copies.Folders
+	Schedule  Schedule
+	Ship      Ship // may be nil
 
 	// Measure, unless it is nil, returns the size and the free space of a folder's file system. It blocks.
 	Measure func(dir string) (size, free int64, _ error)
@@ -74,6 +75,7 @@ type Shelf struct {
 	taking    int // scheduled snapshots
 	settling  bool
 	scrubbing bool
+	closing   bool // the site is drained, and its desktops have left
 	lostSites int
 	space     space
 	sent      int64 // bytes of parts, to other sites
@@ -122,6 +124,7 @@ func (s *Shelf) tend() {
 		return
 	}
 	s.alarm.In(tendEvery)
+	s.followDrain()
 	for _, a := range s.all() {
 		a.tend()
 	}
@@ -133,7 +136,7 @@ func (s *Shelf) FollowDesktop(rec *ledger.Desktop) {
 		a.tend()
 	}
 	s.announceErasure(rec)
-	if s.curators[rec.Name] != nil || s.cfg.Schedule.Every != 0 || rec.Revival.Epoch != 0 || rec.RollingBack() || s.Has(rec.Name, rec.Spec.ID) {
+	if s.curators[rec.Name] != nil || s.cfg.Schedule.Every != 0 || rec.Revival.Epoch != 0 || rec.RollingBack() || s.album(Desktop{rec.Name, rec.Spec.ID}) != nil {
 		if c := s.curator(rec.Name); c != nil {
 			c.follow()
 		}
@@ -171,7 +174,17 @@ func (s *Shelf) Receive(from cluster.Node, msg any) {
 			c.nudged(from)
 		} else if s.knowsErased(msg.Desktop) {
 			s.node.Send(from, Erased(msg))
+		} else if c != nil && !s.speaksBelow(from, ledger.Version7) {
+			s.node.Send(from, Disowned(msg))
 		}
+	case Disowned:
+		if a := s.album(msg.Desktop); a != nil {
+			a.disowned++
+		}
+	case AskDeletions:
+		s.tellDeletions(from, msg)
+	case Deletions:
+		s.deletionsCame(from, msg)
 	case Erased:
 		s.erased(msg.Desktop)
 	case AskPart:
@@ -207,8 +220,11 @@ func (s *Shelf) newAlbum(d Desktop) *album {
 	return a
 }
 
-// Has reports whether the node may have anything of a desktop's snapshots.
-func (s *Shelf) Has(name, id string) bool { return s.album(Desktop{name, id}) != nil }
+// Has reports whether the node may have anything of a desktop's snapshots. Deletions count only once the desktop has ended, since they are kept until then.
+func (s *Shelf) Has(name, id string) bool {
+	a := s.album(Desktop{name, id})
+	return a != nil && (a.archive == nil || a.ending || len(a.held) > 0 || a.tally.Count == 0 || s.node.State().Ended(name, id))
+}
 
 // Holds reports whether the node has a snapshot.
 func (s *Shelf) Holds(d Desktop, id ID) bool { return s.album(d).holds(id) }
@@ -280,7 +296,7 @@ func (s *Shelf) Usage() Usage {
 // Unsafe returns of how many desktops the node has snapshots although it has no replica. It is handing those over.
 func (s *Shelf) Unsafe() (count int) {
 	for _, a := range s.all() {
-		if !s.wanted(a.Desktop) && (a.archive == nil || len(a.held) > 0) {
+		if !s.wanted(a.Desktop) && (a.archive == nil || len(a.held) > 0 || a.passingDeletions()) {
 			count++
 		}
 	}

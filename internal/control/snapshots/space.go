@@ -30,7 +30,13 @@ type space struct {
 func (s space) margin() int64 { return min(1<<30+2*s.Floor(), s.Size*3/8) }
 
 // tight reports whether the node is near its margin, and so frees space without delay.
-func (s space) tight() bool { return s.Free < s.margin()+s.margin()/4 }
+func (s space) tight() bool { return s.Free < KeptFree(s.Size) }
+
+// KeptFree returns how much of a file system of some size whatever can be done without must leave free, so that no snapshot gives way to it.
+func KeptFree(size int64) int64 {
+	margin := space{Space: ledger.Space{Size: size}}.margin()
+	return margin + margin/4
+}
 
 // cramped reports whether the node takes on no more snapshots. Thinning ends that, unless too little is left that may go.
 func (s space) cramped() bool { return !s.fits(0) }
@@ -47,6 +53,8 @@ func (s *Shelf) errIfNoRoom(d *ledger.Desktop, byUser bool) error {
 		return fmt.Errorf("node %s %w", s.node.Self.Node, ErrNoRoom)
 	case byUser && a != nil && a.contents.Blocks > userShare(d):
 		return fmt.Errorf("desktop %s %w", d.Name, ErrTooLarge)
+	case byUser && a != nil && a.tally.Count >= mostDeleted:
+		return fmt.Errorf("desktop %s %w", d.Name, ErrChurned)
 	case s.space.Size > 0 && s.pledged(d) > s.space.Size/2:
 		return fmt.Errorf("node %s %w", s.node.Self.Node, ErrPledged)
 	}
@@ -164,7 +172,7 @@ func (v *victim) thin() {
 	v.node.Log.Warn("this node is short of disk space, and drops its copies of some snapshots", "desktop", v.Name, "snapshots", len(v.drops))
 	v.space.thinning, v.space.dropped, v.round = v.space.thinning+1, v.space.dropped+len(v.drops), 0
 	took := v.contents.Blocks
-	if len(v.drops) == len(v.held) && len(v.jobs) == 0 { // which needs no room; a job may be adding another
+	if len(v.drops) == len(v.held) && len(v.jobs) == 0 && v.tally.Count == 0 { // which needs no room; a job may be adding another
 		v.space.thinning, v.space.relief = v.space.thinning-1, v.space.relief+took
 		v.remove(true)
 		return
@@ -178,7 +186,16 @@ func (v *victim) thin() {
 		v.space.relief += max(took-v.contents.Blocks, 0)
 		if errors.Is(err, syscall.ENOSPC) && v.holds(v.drops[0]) && len(v.jobs) == 0 &&
 			!slices.ContainsFunc(v.held, func(snap Snapshot) bool { return !slices.Contains(expendable, snap.ID) }) && !v.node.State().Desktop(v.Name).RollingBack() {
-			v.remove(true)
+			v.empty(expendable)
 		}
 	})
+}
+
+// empty gives up all of an album's snapshots on a full disk. Its deletions stay.
+func (a *album) empty(all []ID) {
+	if a.tally.Count == 0 {
+		a.remove(true)
+	} else {
+		a.dropDeleted(all, func(error) {})
+	}
 }

@@ -37,6 +37,7 @@ type (
 		Round    uint64
 		Known    []ID `cbor:",omitempty"` // which need no description
 		Curating bool `cbor:",omitempty"`
+		Doubted  []ID `cbor:",omitempty"` // which other nodes have shown, and may have been deleted long ago
 	}
 
 	// Holds answers it.
@@ -47,10 +48,13 @@ type (
 		Known    []bool       `cbor:",omitempty"` // which of them it has
 		Others   []Snapshot   `cbor:",omitempty"`
 		Suspect  []ID         `cbor:",omitempty"` // which may be damaged
-		Deleted  []ID         `cbor:",omitempty"`
+		Deleted  []ID         `cbor:",omitempty"` // the latest, and any that are Known or Doubted
 		Bytes    int64        `cbor:",omitempty"` // that they take beside the replica
 		Spec     *ledger.Spec `cbor:",omitempty"` // if the question had no ID
 		Thinned  int64        `cbor:",omitempty"` // it has no room for those up to this Serial
+		Tally    *Tally       `cbor:",omitempty"` // of the deletions that it has stored; nil before protocol version 7
+		Doubted  int          `cbor:",omitempty"` // how many the question had
+		Closing  bool         `cbor:",omitempty"` // its site is drained, and waits only for what it alone has
 	}
 
 	// Nudge asks a desktop's curator for a survey.
@@ -74,7 +78,7 @@ func (s *Shelf) answer(to cluster.Node, q Ask) {
 	if albums := s.albums[q.Name]; q.ID == "" && len(albums) > 0 {
 		a = cmp.Or(s.album(Desktop{q.Name, rec.Spec.ID}), albums[0])
 	}
-	h := Holds{Round: q.Round, Standing: s.standingOf(q.Desktop), Thinned: s.space.thinned[q.Desktop]}
+	h := Holds{Round: q.Round, Standing: s.standingOf(q.Desktop), Thinned: s.space.thinned[q.Desktop], Tally: new(Tally), Doubted: len(q.Doubted), Closing: s.closing}
 	_, h.Seeded = s.cfg.Folders.Checkpoint(q.Name, q.ID)
 	h.Seeded = h.Seeded || rec.Presence == ledger.Resident
 	switch {
@@ -84,11 +88,12 @@ func (s *Shelf) answer(to cluster.Node, q Ask) {
 		s.node.Send(to, h)
 		return
 	case q.Curating:
-		a.contact = contact{asker: to, round: q.Round, standing: h.Standing, record: rec, nudgeAt: s.node.Now().Add(2 * restPeriods * s.cfg.Schedule.period())}
+		a.contact = contact{asker: to, round: q.Round, standing: h.Standing, record: rec, nudgeAt: s.node.Now().Add(a.patience())}
 	case q.ID == "":
 		h.Standing, h.Spec = s.standingOf(a.Desktop), new(a.note.Spec)
 	}
-	h.Known, h.Suspect, h.Deleted, h.Bytes = make([]bool, len(q.Known)), a.suspect, a.note.Deleted, a.contents.Blocks+a.contents.Maps
+	h.Known, h.Suspect, h.Deleted, h.Bytes = make([]bool, len(q.Known)), a.suspect, a.tellDeleted(slices.Concat(q.Known, q.Doubted)), a.contents.Blocks+a.contents.Maps
+	*h.Tally = a.stored
 	for _, snap := range a.held {
 		if i := slices.Index(q.Known, snap.ID); i >= 0 {
 			h.Known[i] = true
@@ -110,6 +115,8 @@ type Holder struct {
 	thinned int64
 	held    []ID
 	deleted []ID
+	tally   *Tally
+	closing bool
 }
 
 func (h Holder) holds(id ID) bool { return slices.Contains(h.held, id) }
@@ -181,6 +188,7 @@ type survey struct {
 	known    []Snapshot
 	spec     ledger.Spec
 	awaited  []cluster.Node
+	unheard  []cluster.Node // that it has stopped waiting for
 	excused  []cluster.Site // whose silence is no news
 	answers  map[cluster.Node]Holds
 	tries    int
@@ -241,14 +249,53 @@ func (v *survey) patience() int {
 }
 
 func (v *survey) heard(from cluster.Node, h Holds) {
+	if h.Doubted != len(v.question.Doubted) { // it answers the first question
+		return
+	}
 	v.answers[from] = h
 	if v.awaited = slices.DeleteFunc(v.awaited, func(n cluster.Node) bool { return n == from }); len(v.awaited) == 0 {
 		v.end()
 	}
 }
 
+// doubt asks again those nodes that have not told all their deletions, if others have shown snapshots that they were not asked about. It reports whether it has.
+func (v *survey) doubt() bool {
+	if len(v.question.Doubted) > 0 {
+		return false
+	}
+	var again []cluster.Node
+	nodes := slices.Sorted(maps.Keys(v.answers))
+	shown := func(by cluster.Node) (ids []ID) {
+		for _, snap := range v.answers[by].Others {
+			ids = append(ids, snap.ID)
+		}
+		return ids
+	}
+	for _, node := range nodes {
+		if h := v.answers[node]; h.Tally != nil && h.Tally.Count > toldDeleted {
+			for _, other := range nodes {
+				if doubted := without(shown(other), slices.Concat(shown(node), h.Deleted)); len(doubted) > 0 {
+					v.question.Doubted, again = append(v.question.Doubted, without(doubted, v.question.Doubted)...), append(again, node)
+				}
+			}
+		}
+	}
+	if len(again) == 0 {
+		return false
+	}
+	next := *v // whose turns begin afresh
+	next.unheard, next.awaited, next.tries = v.awaited, slices.Compact(again), 0
+	v.surveys[v.question.Round] = &next
+	next.ask()
+	return true
+}
+
 func (v *survey) end() {
+	if v.doubt() {
+		return
+	}
 	delete(v.surveys, v.question.Round)
+	v.awaited = append(v.awaited, v.unheard...)
 	nodes := slices.Sorted(maps.Keys(v.answers))
 	if v.question.ID == "" {
 		nodes = v.chooseDesktop(nodes)
@@ -256,7 +303,7 @@ func (v *survey) end() {
 	c, found := &Catalog{Spec: v.spec, round: v.question.Round}, map[ID]Snapshot{}
 	for _, node := range nodes {
 		answer := v.answers[node]
-		h := Holder{Node: node, Standing: answer.Standing, Bytes: answer.Bytes, Suspect: answer.Suspect, seeded: answer.Seeded, thinned: answer.Thinned, deleted: answer.Deleted}
+		h := Holder{Node: node, Standing: answer.Standing, Bytes: answer.Bytes, Suspect: answer.Suspect, seeded: answer.Seeded, thinned: answer.Thinned, deleted: answer.Deleted, tally: answer.Tally, closing: answer.Closing}
 		held := slices.Clone(answer.Others)
 		for i, snap := range v.known {
 			if i < len(answer.Known) && answer.Known[i] {
@@ -280,6 +327,11 @@ func (v *survey) end() {
 // It is asked all the same, since it may have been upgraded.
 func (s *Shelf) older(n cluster.Node) bool {
 	return s.cfg.Speaks != nil && s.cfg.Speaks(n) == ledger.Version6-1
+}
+
+// speaksBelow reports whether a node was last heard to speak an earlier protocol version.
+func (s *Shelf) speaksBelow(n cluster.Node, version int) bool {
+	return s.cfg.Speaks != nil && n != "" && s.cfg.Speaks(n) != 0 && s.cfg.Speaks(n) < version
 }
 
 // missing returns the sites of the nodes that owe an answer.

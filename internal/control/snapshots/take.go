@@ -33,6 +33,7 @@ var (
 	ErrTooMany   = fmt.Errorf("already has %d named snapshots, which is the most: delete one first", MostNamed)
 	ErrNoRoom    = errors.New("is short of disk space, and takes no more snapshots")
 	ErrTooLarge  = errors.New("has snapshots that take as much space as its user may give them: delete some, or ask an operator")
+	ErrChurned   = fmt.Errorf("has had %d snapshots deleted, so only an operator can take more", mostDeleted)
 	ErrPledged   = errors.New("takes no more named snapshots, since they could grow to over half of its disk: delete some first")
 	ErrUnsteady  = errors.New("is moving or waits for its disk, so no snapshot can be taken just now")
 )
@@ -57,7 +58,7 @@ func (s *Shelf) Take(name string, snap Snapshot, done func(error)) {
 	c.list(func(found *Catalog) {
 		snap.Kind = Named
 		switch _, taken := found.Find(snap.ID); {
-		case taken || slices.Contains(found.deleted, snap.ID):
+		case taken || found.Deleted(snap.ID) || s.album(c.Desktop) != nil && s.album(c.Desktop).deleted[snap.ID]:
 			end(nil)
 		case slices.ContainsFunc(found.Snapshots, func(other Snapshot) bool { return other.Name == snap.Name && other.ShowsTo(snap.By.User, c.record()) }):
 			end(fmt.Errorf("desktop %s %w", name, ErrNameTaken))
@@ -102,7 +103,7 @@ func (c *curator) keepSchedule(checkpointing bool) {
 	c.alarm.In((wait+schedule.Every)%schedule.Every + time.Millisecond)
 	pass := func() {
 		if due {
-			c.slot = slot
+			c.slot, c.delay = slot, delay{}
 		}
 	}
 	switch {
@@ -111,13 +112,15 @@ func (c *curator) keepSchedule(checkpointing bool) {
 		pass()
 	case c.takes > 0 || c.taking >= mostTaking || c.port.Writer(c.Name) == nil || rec.RollingBack() || c.space.cramped():
 		c.space.skipped = c.space.cramped()
+		c.delayed(nil)
 		c.alarm.In(firstRetry/4 + c.spread())
 	default:
 		c.takes, c.taking = c.takes+1, c.taking+1
 		end := func(err error) {
 			if c.taking--; err == nil {
-				c.takes, c.slot = c.takes-1, slot
+				c.takes, c.slot, c.delay = c.takes-1, slot, delay{}
 			} else {
+				c.delayed(err)
 				c.node.Loop.After(firstRetry, func() { c.takes--; c.step() })
 			}
 		}

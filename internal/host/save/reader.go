@@ -33,14 +33,19 @@ type replica struct {
 	fault atomic.Pointer[error] // why it has lacked a page
 }
 
-// openReader tries this node's copy first. The reader lasts until ctx ends, and must be closed.
+// openReader tries this node's copy first, and again last with more patience. The reader lasts until ctx ends, and must be closed.
 func (s *Store) openReader(ctx context.Context, k Key, from []cluster.Node) (*reader, error) {
 	ctx, cancel := context.WithCancel(ctx)
-	r := &reader{copies: []*replica{newReplica(s.cfg.Self, k, func() (file, error) { return s.openLocal(k) })}}
+	local := func() (file, error) { return s.local(k) }
+	r := &reader{copies: []*replica{newReplica(s.cfg.Self, k, local)}}
 	for _, node := range from {
 		if node != s.cfg.Self {
 			r.copies = append(r.copies, newReplica(node, k, func() (file, error) { return s.openRemote(ctx, node, k) }))
 		}
+	}
+	if len(r.copies) > 1 {
+		r.copies[0] = newReplica(s.cfg.Self, k, timed(localWithin, local))
+		r.copies = append(r.copies, newReplica(s.cfg.Self, k, timed(answerWithin, local)))
 	}
 	r.close = func() {
 		cancel()
@@ -97,7 +102,7 @@ func (f failures) err() error {
 	if i := slices.IndexFunc(f, func(err error) bool { return !errors.Is(err, errDamaged) }); i >= 0 {
 		return f[i]
 	}
-	return fmt.Errorf("%w: %s", ErrGone, strings.ReplaceAll(errors.Join(f...).Error(), "\n", "; "))
+	return fmt.Errorf("%w: %s", ErrGone, strings.Join(slices.Compact(slices.Sorted(strings.SplitSeq(errors.Join(f...).Error(), "\n"))), "; "))
 }
 
 // held returns the pages of a stretch that are not zeros.

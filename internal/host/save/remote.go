@@ -187,7 +187,7 @@ func answer(conn net.Conn, err error) error {
 
 // serveFile returns nil when the other end has gone.
 func (s *Store) serveFile(conn net.Conn, k Key) error {
-	f, err := s.openLocal(k)
+	f, err := s.local(k)
 	if err != nil {
 		return err
 	}

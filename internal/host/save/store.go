@@ -16,6 +16,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
@@ -29,7 +31,7 @@ var (
 	// A node that is silent, or whose disk gives an error, may yet have it, and never causes this.
 	ErrGone = errors.New("no sound copy of the saved memory is left")
 
-	// ErrNoRoom means that a save would have left its node's desktops too little of the disk.
+	// ErrNoRoom means that a save would have left too little of the disk for its node's desktops, snapshots and standbys.
 	ErrNoRoom = errors.New("the disk has no room for the saved memory")
 )
 
@@ -62,6 +64,9 @@ type Config struct {
 	Dir  string // for the store alone
 	Log  *slog.Logger
 
+	// KeptFree, unless it is nil, returns how much of a file system of some size must stay free, so that the node gives up nothing else for a save.
+	KeptFree func(size int64) int64
+
 	// Dial opens a stream to another node's Serve.
 	Dial func(context.Context, cluster.Node) (net.Conn, error)
 }
@@ -70,6 +75,10 @@ type Config struct {
 type Store struct {
 	cfg   Config
 	space func(dir string) (size, free int64, _ error)
+	local func(Key) (file, error)
+
+	claiming sync.Mutex
+	claimed  atomic.Int64 // by drafts, and not yet written
 }
 
 // Open removes the drafts that a crash has left.
@@ -83,7 +92,9 @@ func Open(cfg Config) (*Store, error) {
 			err = errors.Join(err, os.Remove(filepath.Join(cfg.Dir, name)))
 		}
 	}
-	return &Store{cfg, vfs.Space}, err
+	s := &Store{cfg: cfg, space: vfs.Space}
+	s.local = s.openLocal
+	return s, err
 }
 
 // List returns the saves that this node has a file of, sound or not. It returns none while the folder cannot be read.

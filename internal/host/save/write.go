@@ -17,7 +17,6 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/base/parallel"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
-	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/host/machine"
 	"github.com/driftdesk/driftdesk/internal/storage/record"
 	"github.com/driftdesk/driftdesk/internal/storage/store"
@@ -65,7 +64,7 @@ func (k Key) only(root page.Hash) (Key, error) {
 
 // secure reads this node's copy, and unless all of that is sound, makes a new one from it and the others.
 func (s *Store) secure(ctx context.Context, k Key, from []cluster.Node) error {
-	err := s.verify(ctx, k, func() (file, error) { return s.openLocal(k) })
+	err := s.verify(ctx, k, timed(answerWithin, func() (file, error) { return s.local(k) }))
 	if err == nil { // its writer may have died between the rename and the sync
 		return vfs.OS.SyncDir(s.cfg.Dir)
 	}
@@ -157,12 +156,19 @@ type draft struct {
 	end   atomic.Int64
 	lists [][]byte // each stretch's part of the table
 
+	unwritten atomic.Int64 // of its claim
+
 	mu   sync.Mutex
 	tree *hashtree.Tree
 }
 
 // write has fill give it each stretch, and name say what the result is. An error leaves any earlier copy as it was.
 func (s *Store) write(ctx context.Context, pages int, name func(root page.Hash) (Key, error), fill func(*packer) error) (err error) {
+	d := &draft{Store: s, lists: make([][]byte, stretchesOf(pages)), tree: hashtree.New(pages)}
+	if err := d.claim(ctx, pages, fill); err != nil {
+		return err
+	}
+	defer func() { d.spend(d.unwritten.Load()) }()
 	f, err := os.CreateTemp(s.cfg.Dir, "*"+draftSuffix)
 	if err != nil {
 		return err
@@ -175,9 +181,9 @@ func (s *Store) write(ctx context.Context, pages int, name func(root page.Hash) 
 			err = fmt.Errorf("%w: %w", ErrNoRoom, err)
 		}
 	}()
-	d := &draft{Store: s, file: direct(f), lists: make([][]byte, stretchesOf(pages)), tree: hashtree.New(pages)}
+	d.file = direct(f)
 	d.end.Store(page.Size)
-	if err := eachStretch(ctx, pages, func(stretch int) error { return d.writeStretch(stretch, pages, fill) }); err != nil {
+	if err := eachStretch(ctx, pages, func(stretch int) error { return packStretch(stretch, pages, fill, d.writeStretch) }); err != nil {
 		return err
 	}
 	k, err := name(d.tree.Root())
@@ -200,7 +206,8 @@ func (s *Store) write(ctx context.Context, pages int, name func(root page.Hash) 
 	return vfs.OS.SyncDir(s.cfg.Dir)
 }
 
-func (d *draft) writeStretch(stretch, pages int, fill func(*packer) error) error {
+// packStretch gives use a packer that fill has filled.
+func packStretch(stretch, pages int, fill, use func(*packer) error) error {
 	const packPages = store.PackRoom / page.Size
 	data, scratch, first := page.Borrow(stretchPages), page.Borrow(packPages+page.Lanes), stretch*stretchPages
 	defer page.Return(data)
@@ -213,6 +220,10 @@ func (d *draft) writeStretch(stretch, pages int, fill func(*packer) error) error
 	if p.summer.Finish(); err != nil {
 		return err
 	}
+	return use(p)
+}
+
+func (d *draft) writeStretch(p *packer) error {
 	offset, err := d.append(p.data)
 	list := little.AppendUint16(little.AppendUint64(make([]byte, 0, listSize+len(p.blocks)*entrySize), uint64(offset)), uint16(len(p.blocks)))
 	d.mu.Lock()
@@ -221,7 +232,7 @@ func (d *draft) writeStretch(stretch, pages int, fill func(*packer) error) error
 		list = append(little.AppendUint16(little.AppendUint16(list, uint16(b.Number%stretchPages)), uint16(len(b.Data))), b.Hash[:]...)
 		d.tree.Set(b.Number, b.Hash)
 	}
-	d.lists[stretch] = list
+	d.lists[p.first/stretchPages] = list
 	return err
 }
 
@@ -231,11 +242,11 @@ func (d *draft) append(data []byte) (offset int64, _ error) {
 		return 0, nil
 	}
 	padded := data[:whole(int64(len(data)))]
-	clear(padded[len(data):]) // of another desktop's memory
-	size, free, err := d.space(d.cfg.Dir)
-	if floor := (ledger.Space{Size: size}).Floor(); err != nil || free-int64(len(padded)) < 2*floor {
+	clear(padded[len(data):])                                              // of another desktop's memory
+	if spare, err := d.spare(); err != nil || spare < int64(len(padded)) { // desktops have taken it since
 		return 0, cmp.Or(err, ErrNoRoom)
 	}
+	defer d.spend(int64(len(padded)))
 	offset = d.end.Add(int64(len(padded))) - int64(len(padded))
 	return offset, d.file.write(padded, offset)
 }

@@ -116,6 +116,10 @@ func TestALostDesktopsSnapshotsKeepItsNameUntilTheyAreDiscarded(t *testing.T) {
 	create := []string{"desktop", "create", "ann", "--image", "base", "--site", "west", "--memory", "1MiB", "--workload", "off"}
 	require.Contains(t, w.fails(refused, create...), "has snapshots at north")
 	require.Contains(t, w.must("desktop", "recover", "ann"), "snapshot clone ann last NEW")
+	lost := decode(w.on(desk), new(apiv1.Recoveries), "desktop", "recover", "ann").GetRecoveries()[0].GetLost()
+	lost.Snapshot = nil // as if its holders had not answered
+	_, err := w.api.RecoverDesktop(w.soon(), &apiv1.RecoverDesktopRequest{Desktop: lost, Discard: true})
+	require.ErrorContains(t, err, "that the plan did not show")
 	w.must("desktop", "recover", "ann", "--discard", "--yes", "--any-plan")
 	w.must(create...)
 	w.eventually(func(c *assert.CollectT) {

@@ -34,6 +34,11 @@ type space struct {
 // keptFree returns the free space that is not for standbys.
 func (sp space) keptFree() int64 { return sp.part(standbysFreePart) }
 
+// KeptFree returns how much of a file system of some size others must leave free, so that no standby gives way to them.
+func (s *Shelf) KeptFree(size int64) int64 {
+	return withMargin(space{size: size, disks: s.disks.Load()}.keptFree())
+}
+
 // part returns that part of the file system, or what the node's disks could take if that is less.
 // It is always more than the floor below which desktops' writes are rationed.
 func (sp space) part(n int64) int64 {

@@ -1,0 +1,126 @@
+//go:build long || external
+
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/inventory"
+)
+
+func TestEveryEntryOfADataFolderHasAKindAndAnErasureReachesEach(t *testing.T) {
+	w := twoSites(t)
+	disk := baseImage(baseKey)
+	imported := secret(disk, 7)
+	w.must("desktop", "import", "alice", w.write("alice.raw", disk), "--on", "base", "--site", "north", "--memory", "1MiB", "--workload", "off")
+	m := w.desktop("alice").open(disk)
+	written := m.writeSecret(9)
+	w.must("snapshot", "take", "alice", "kept")
+	m.device.Close()
+	move(m.desktop, west)
+	w.must("desktop", "sleep", "alice")
+
+	restart, data := w.hit(w.StopDaemon, "north/3"), w.nodes["north/3"].DataDir
+	for _, folder := range []string{"restoring/desktops/alice.1", "aside/" + filepath.Base(m.album("north/1")) + "@unlisted-1-1"} {
+		require.NoError(t, os.MkdirAll(filepath.Join(data, folder), 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(data, folder, "1.seg"), written, 0o600))
+	}
+	found := map[*inventory.Kind]bool{}
+	for _, node := range w.Nodes("") {
+		for _, entry := range w.list(node, "") {
+			kind := inventory.Of(filepath.Base(entry))
+			require.NotNil(t, kind, "no kind claims %s", entry)
+			found[kind] = true
+		}
+	}
+	for _, kind := range inventory.Kinds {
+		require.True(t, found[kind] || !kind.Personal, "the test must make %s", kind.Name)
+	}
+	restart()
+	w.eventually(func(c *assert.CollectT) { assert.NoDirExists(c, inventory.Unpacking.In(data)) })
+
+	w.must("desktop", "delete", "alice", "--keep", "0")
+	w.waitsOn()
+	require.Empty(t, w.having("alice", written, imported))
+}
+
+func TestASitesDrainWaitsUntilAnotherHasItsNamedSnapshots(t *testing.T) {
+	w := twoSites(t)
+	w.copyAhead(false, north, west)
+	m := w.idle("alice").open(baseImage(baseKey))
+	m.scribble()
+	w.must("snapshot", "take", "alice", "kept")
+	kept := slices.Clone(m.want)
+	m.scribble()
+	w.must("site", "drain", "north")
+	w.api = w.at("west/1")
+	w.hit(w.Kill, w.Nodes(north)...)
+	w.on("west/1").must("site", "declare-lost", "north", "--switched-off", "--yes", "--any-plan")
+	m.readsAs("kept", kept)
+}
+
+func TestSnapshotsThatNoSiteClaimsAreListedUntilTheyAreRemoved(t *testing.T) {
+	w := twoSites(t)
+	w.copyAhead(false, north, west)
+	w.idle("alice").open(baseImage(baseKey)).scribble()
+	w.must("snapshot", "take", "alice", "kept")
+	restart := w.hit(w.Kill, w.Nodes("")...)
+	for _, node := range w.Nodes("") {
+		require.NoError(t, os.Remove(filepath.Join(w.nodes[node].DataDir, "ledger")))
+	}
+	restart()
+	for _, site := range []cluster.Site{north, west} {
+		w.alarm(site, "has lost its ledger")
+		w.must("site", "recover", string(site)+"/1", "--yes", "--any-plan")
+	}
+	w.alarm(north, "has snapshots of desktops that no site has.*/snapshots/alice")
+	for _, node := range w.Nodes(north) {
+		require.NoError(t, os.RemoveAll(inventory.Snapshots.In(w.nodes[node].DataDir)))
+	}
+	w.eventually(func(c *assert.CollectT) { assert.NotContains(c, w.on(desk).run("status").stdout, "snapshots") })
+}
+
+func TestAnOffsiteCopyCountsOnlyOnceTwoNodesHaveItsLayers(t *testing.T) {
+	w := twoSites(t)
+	w.copyAhead(false, north)
+	disk := baseImage(baseKey)
+	secret(disk, 7)
+	w.must("desktop", "import", "alice", w.write("alice.raw", disk), "--on", "base", "--site", "north", "--memory", "1MiB", "--workload", "off")
+	d := w.desktop("alice")
+	layers := d.show().GetLayers()
+	private, unblock := layers[len(layers)-1], map[cluster.Node]func(){}
+	for _, node := range w.Nodes(west) {
+		unblock[node] = w.blockLayer(private, []cluster.Node{node})
+	}
+	w.must("offsite", "goal", "10s")
+	w.copyAhead(true, north)
+	var keeper cluster.Node
+	w.eventually(func(c *assert.CollectT) {
+		standbys := decode(w.on(desk), new(apiv1.ListStandbysResponse), "desktop", "standbys", "alice").GetStandbys()
+		require.Len(c, standbys, 1)
+		keeper = cluster.Node(standbys[0].GetKeeper())
+		require.NotEmpty(c, keeper)
+	})
+	unblock[keeper]()
+	delete(unblock, keeper)
+	w.eventually(func(c *assert.CollectT) {
+		assert.True(c, slices.ContainsFunc(w.Nodes(""), func(n cluster.Node) bool { return strings.Contains(w.log(n), "only one node of site west") }))
+	})
+	require.Empty(t, d.show().GetOffsite().GetSite())
+
+	for _, undo := range unblock {
+		undo()
+	}
+	w.offsite(north, time.Now())
+	require.GreaterOrEqual(t, len(slices.DeleteFunc(w.holders(private), func(n cluster.Node) bool { return n.Site() != west })), inventory.SafeCopies)
+}
