@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
@@ -169,7 +170,7 @@ func (s *server) TakeSnapshot(ctx context.Context, q *apiv1.TakeSnapshotRequest)
 	if err := cmp.Or(checkSnapshotName(q.GetSnapshot()), field.SettleID(&q.RequestId)); err != nil {
 		return nil, err
 	}
-	name, id := q.GetName(), snapshots.ID(xxhash.Sum64String(q.GetSnapshot()+"/"+q.GetRequestId())|1)
+	name, id := q.GetName(), snapshots.NewID(xxhash.Sum64String(q.GetSnapshot()+"/"+q.GetRequestId()), rand.Uint64())
 	return fleet.AtDesktop(ctx, s.fleet, fleet.Peer.TakeSnapshot, q, func() (*apiv1.TakeSnapshotResponse, error) {
 		_, err := s.views.Hosted(name)
 		if err != nil {
@@ -184,6 +185,9 @@ func (s *server) TakeSnapshot(ctx context.Context, q *apiv1.TakeSnapshotRequest)
 		}
 		answer := new(apiv1.TakeSnapshotResponse)
 		err = s.awaitSnapshots(ctx, name, func(l listing, waited time.Duration) (_ bool, err error) {
+			if taken, ok := l.Taken(id); ok { // perhaps by an earlier try
+				id = taken.ID
+			}
 			switch answer.Snapshot, err = pickSnapshot(l.response(), name, id.String()); {
 			case err != nil || len(l.Nodes(id)) >= 2:
 				return len(answer.GetSnapshot().GetSites()) >= min(len(l.Takers()), 2) || waited > offsiteWithin, err

@@ -55,20 +55,22 @@ type (
 
 // deletions is how an album stands with those in its note.
 type deletions struct {
-	deleted map[ID]bool
-	tally   Tally
-	stored  Tally // in its index
-	passed  Tally // on to other nodes, as a curator has seen
-	teller  cluster.Node
+	deleted  map[ID]bool
+	requests map[ID]bool // of those
+	tally    Tally
+	stored   Tally // in its index
+	passed   Tally // on to other nodes, as a curator has seen
+	teller   cluster.Node
 }
 
 // noteDeleted reports whether any of the deletions is news.
 func (a *album) noteDeleted(ids []ID) (news bool) {
 	if a.deleted == nil {
-		a.deleted = map[ID]bool{}
+		a.deleted, a.requests = map[ID]bool{}, map[ID]bool{}
 	}
 	for _, id := range ids {
 		if !a.deleted[id] {
+			a.requests[requestOf(id)] = true
 			a.deleted[id], a.tally, a.note.Deleted, news = true, a.tally.with(id), append(a.note.Deleted, id), true
 		}
 	}
@@ -84,7 +86,7 @@ func (a *album) passingDeletions() bool {
 // tellDeleted returns the album's latest deletions, and those among some snapshots.
 func (a *album) tellDeleted(among []ID) []ID {
 	latest := a.note.Deleted[max(len(a.note.Deleted)-toldDeleted, 0):]
-	return append(slices.DeleteFunc(without(among, latest), func(id ID) bool { return !a.deleted[id] }), latest...)
+	return append(slices.DeleteFunc(without(among, latest), func(id ID) bool { return !a.requests[requestOf(id)] }), latest...)
 }
 
 // Delete durably notes that a snapshot of a desktop which this node hosts is deleted. The next survey tells the other nodes.

@@ -62,7 +62,7 @@ func (p *plan) make() {
 	// An order itself brings only the deletions that some node has yet to act on. A node of protocol version 6 learns no others.
 	fresh := slices.DeleteFunc(slices.Clone(p.deleted), func(id ID) bool { return len(p.Nodes(id)) == 0 })
 	for _, h := range p.Holders {
-		if gone := slices.DeleteFunc(slices.Concat(fresh, p.outlived(h)), func(id ID) bool { return !h.holds(id) }); len(gone) > 0 || h.Standing.counts() && len(without(fresh, h.deleted)) > 0 {
+		if gone := slices.DeleteFunc(slices.Concat(fresh, p.outlived(h), p.replaced()), func(id ID) bool { return !h.holds(id) }); len(gone) > 0 || h.Standing.counts() && len(without(fresh, h.deleted)) > 0 {
 			p.order(h.Node).Drop, p.order(h.Node).Deleted = gone, fresh
 		}
 	}

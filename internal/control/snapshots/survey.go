@@ -132,6 +132,7 @@ type Catalog struct {
 
 	round   uint64
 	deleted []ID
+	retaken []retake
 }
 
 // Find returns the snapshot with an ID.
@@ -143,7 +144,9 @@ func (c *Catalog) Find(id ID) (Snapshot, bool) {
 }
 
 // Deleted reports whether a snapshot is known to have been deleted.
-func (c *Catalog) Deleted(id ID) bool { return slices.Contains(c.deleted, id) }
+func (c *Catalog) Deleted(id ID) bool {
+	return slices.ContainsFunc(c.deleted, func(other ID) bool { return requestOf(other) == requestOf(id) })
+}
 
 // Takers returns the sites that could be given a snapshot.
 func (c *Catalog) Takers() []cluster.Site {
@@ -315,10 +318,7 @@ func (v *survey) end() {
 		}
 		c.Holders, c.deleted = append(c.Holders, h), append(c.deleted, without(h.deleted, c.deleted)...)
 	}
-	for _, id := range c.deleted {
-		delete(found, id)
-	}
-	c.Snapshots = slices.SortedFunc(maps.Values(found), NewestFirst)
+	c.settleTakes(found, inUse(v.node.State().Desktop(v.question.Name)))
 	c.Silent = v.silent()
 	v.done(c)
 }

@@ -38,7 +38,7 @@ var (
 	ErrUnsteady  = errors.New("is moving or waits for its disk, so no snapshot can be taken just now")
 )
 
-// Take takes a named snapshot of a desktop that this node hosts, unless it has one with that ID. The caller gives its ID, Name and By.
+// Take takes a named snapshot of a desktop that this node hosts, unless it has had one for that request. The caller gives its ID, Name and By.
 // Once done is called this node has it, and the others have been asked to fetch it.
 func (s *Shelf) Take(name string, snap Snapshot, done func(error)) {
 	c, err := s.hosted(name)
@@ -57,8 +57,8 @@ func (s *Shelf) Take(name string, snap Snapshot, done func(error)) {
 	}
 	c.list(func(found *Catalog) {
 		snap.Kind = Named
-		switch _, taken := found.Find(snap.ID); {
-		case taken || found.Deleted(snap.ID) || s.album(c.Desktop) != nil && s.album(c.Desktop).deleted[snap.ID]:
+		switch _, taken := found.Taken(snap.ID); {
+		case taken || found.Deleted(snap.ID) || s.album(c.Desktop) != nil && s.album(c.Desktop).requests[requestOf(snap.ID)]:
 			end(nil)
 		case slices.ContainsFunc(found.Snapshots, func(other Snapshot) bool { return other.Name == snap.Name && other.ShowsTo(snap.By.User, c.record()) }):
 			end(fmt.Errorf("desktop %s %w", name, ErrNameTaken))

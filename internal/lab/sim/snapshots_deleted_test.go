@@ -117,3 +117,34 @@ func TestAScheduleThatKeepsFailingIsReportedUntilItGoesOn(t *testing.T) {
 		require.Empty(s, host.daemon.agent.Snapshots().Missed())
 	})
 }
+
+func TestARequestThatIsTakenAgainAfterItsHostsCrashLeavesOnlyTheLaterDisk(t *testing.T) {
+	for _, deleted := range []bool{false, true} {
+		playPast(t, realDays, threeOfThree, func(s stage) {
+			takes := func(try uint64) snapshots.ID {
+				id, done := snapshots.NewID(1<<40, try<<48), false
+				s.d.atHost(func(shelf *snapshots.Shelf) {
+					shelf.Take(s.d.name, snapshots.Snapshot{ID: id, Name: "kept"}, func(err error) { s.must(err); done = true })
+				})
+				s.until("it is taken", 2*soon, func() bool { return done })
+				s.run(soon)
+				return id
+			}
+			unlent := lose[snapshots.Order](s)
+			first := takes(1)
+			crash := s.d.last.node.crash()
+			unlent.stop()
+			s.failsOver("a")
+			s.keepsWriting(time.Second)
+			last := s.d.past.snapshot(takes(2))
+			require.Empty(s, s.d.holdersOf(takes(3)))
+			if deleted {
+				s.d.deleteSnapshot(last)
+				s.run(soon)
+			}
+			crash.heal()
+			s.staysDeleted(s.d.past.snapshot(first))
+			require.Equal(s, !deleted, s.lists(last))
+		})
+	}
+}
