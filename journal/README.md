@@ -409,6 +409,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [clock-ahead-locks-clients-out](bugs/clock-ahead-locks-clients-out.md) | A clock that was briefly ahead locked clients out for months |
 | [clock-stands-still](bugs/clock-stands-still.md) | A node whose clock stood still runs a stale desktop |
 | [clone-of-leader-stops-ledger](bugs/clone-of-leader-stops-ledger.md) | A copy of the leader stopped its site's ledger |
+| [clone-picks-drained-site](bugs/clone-picks-drained-site.md) | `snapshot clone` was refused if it picked a node at a drained site |
 | [closed-client-loses-input](bugs/closed-client-loses-input.md) | The end of what a client wrote before it closed was dropped |
 | [closed-folder-stops-vms](bugs/closed-folder-stops-vms.md) | A closed folder that QEMU did not need stopped every virtual machine |
 | [closed-viewer-loses-last-keys](bugs/closed-viewer-loses-last-keys.md) | A viewer that typed and closed lost its last keys if QEMU was late |
@@ -633,7 +634,9 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [old-snapshot-deletion-forgotten](bugs/old-snapshot-deletion-forgotten.md) | A deleted snapshot came back with a node that was off for 128 deletions |
 | [outvoted-node-takes-move](bugs/outvoted-node-takes-move.md) | A node that held its desktops still took a move |
 | [placement-ignores-uefi](bugs/placement-ignores-uefi.md) | Placement ignored a missing swtpm or firmware |
+| [private-flag-erases-shared-image](bugs/private-flag-erases-shared-image.md) | One field of `CreateDesktop` had a shared image erased with the desktop |
 | [refused-snapshot-delete-deletes](bugs/refused-snapshot-delete-deletes.md) | On a full disk, `snapshot delete` was refused and deleted all the same |
+| [retaken-snapshot-has-two-disks](bugs/retaken-snapshot-has-two-disks.md) | One named snapshot came to be two disks |
 | [sending-counts-as-answering](bugs/sending-counts-as-answering.md) | A user who was kept out of a virtual machine was never told |
 | [site-drain-forgets-snapshots](bugs/site-drain-forgets-snapshots.md) | A site's drain called it empty while it had a snapshot's only copies |
 | [sleep-eats-snapshots](bugs/sleep-eats-snapshots.md) | Saved memory pushed out other desktops' snapshots and off-site copies |

@@ -3581,7 +3581,7 @@ components:
         privateImage:
           type: boolean
           title: private_image
-          description: The image was imported for this desktop alone, so its name and its top layer are erased with the desktop.
+          description: The image was imported for this desktop alone, so its name and its top layer are erased with the desktop. It is refused for any other.
         sameUser:
           type: boolean
           title: same_user
@@ -6335,6 +6335,12 @@ components:
             type: string
           title: damaged_nodes
           description: Those whose copies are being replaced.
+        drainedSites:
+          type: array
+          items:
+            type: string
+          title: drained_sites
+          description: Those of their sites that a drain has emptied.
       title: ListSnapshotsResponse
       additionalProperties: false
     driftdesk.v1.ListStandbysRequest:

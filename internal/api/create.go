@@ -198,6 +198,8 @@ func (s *server) specify(ctx context.Context, id string, q *apiv1.CreateDesktopR
 	}
 	if image.Private && !q.GetPrivateImage() {
 		return spec, images.ErrPrivate(q.GetImage())
+	} else if q.GetPrivateImage() && !image.Private {
+		return spec, fault.Invalid("image %s is shared, and private_image would erase it with the desktop: leave that out, or import the disk as private", q.GetImage())
 	}
 	spec = ledger.Spec{
 		ID: id, Guest: q.GetGuest(), Args: q.GetGuestArgs(), Image: q.GetImage(), Private: q.GetPrivateImage(), Layers: image.Layers, DiskBytes: image.Size,

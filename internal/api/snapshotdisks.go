@@ -28,8 +28,8 @@ import (
 )
 
 // atSnapshots is fleet.Route for a call that reads snapshots of one desktop. It goes to a node that has them all, so it needs no host.
-// Only if there is none are they brought together, at the host.
-func (s *server) atSnapshots(ctx context.Context, name string, which []string, here func(context.Context, []*disk.Snapshot) error, there func(context.Context, fleet.Peer) error) error {
+// Only if there is none are they brought together, at the host. A call that creates a desktop there passes over drained sites.
+func (s *server) atSnapshots(ctx context.Context, name string, which []string, creates bool, here func(context.Context, []*disk.Snapshot) error, there func(context.Context, fleet.Peer) error) error {
 	if c := auth.CallerOf(ctx); c.FromNode && len(c.Via) > 0 { // which has just listed them, and that takes seconds while a site is silent
 		var of snapshots.Desktop
 		ids, sound := field.Each(which, parseSnapshotID), false
@@ -57,6 +57,12 @@ func (s *server) atSnapshots(ctx context.Context, name string, which []string, h
 			nodes = sound
 		}
 		nodes = field.Without(nodes, field.Without(nodes, sound))
+	}
+	drained := func(node string) bool {
+		return slices.Contains(list.GetDrainedSites(), string(cluster.Node(node).Site()))
+	}
+	if creates && (list.GetHostless() == "" || len(slices.DeleteFunc(slices.Clone(nodes), drained)) > 0) {
+		nodes = slices.DeleteFunc(nodes, drained)
 	}
 	read := func() error {
 		return s.readSnapshots(ctx, snapshots.Desktop{Name: name, ID: list.GetDesktopId()}, ids, suspect, here)
@@ -110,7 +116,7 @@ func (s *server) readSnapshots(ctx context.Context, of snapshots.Desktop, ids []
 }
 
 func (s *server) serveSnapshot(ctx context.Context, name, which string, conn net.Conn, there func(context.Context, fleet.Peer) error) error {
-	return s.atSnapshots(ctx, name, []string{which}, func(ctx context.Context, open []*disk.Snapshot) error {
+	return s.atSnapshots(ctx, name, []string{which}, false, func(ctx context.Context, open []*disk.Snapshot) error {
 		s.local.Note(ctx, ledger.ActionOpenDisk, name, "its snapshot "+which)
 		return nbd.Serve(ctx, conn, func(string) (nbd.Device, error) { return open[0], nil })
 	}, there)
@@ -121,7 +127,7 @@ func (s *server) exportSnapshot(ctx context.Context, name, which, since string, 
 	if since != "" {
 		wanted = append(wanted, since)
 	}
-	return s.atSnapshots(ctx, name, wanted, func(ctx context.Context, open []*disk.Snapshot) error {
+	return s.atSnapshots(ctx, name, wanted, false, func(ctx context.Context, open []*disk.Snapshot) error {
 		s.Log.Info("an operator is exporting a snapshot", "operator", auth.CallerOf(ctx).Name, "desktop", name, "snapshot", which)
 		s.local.Note(ctx, "disk.export", name, "its snapshot "+which)
 		head := &apiv1.ExportDiskResponse{SizeBytes: uint64(open[0].Size()), Content: open[0].Content()}
@@ -148,7 +154,7 @@ func (s *server) CloneSnapshot(ctx context.Context, q *apiv1.CloneSnapshotReques
 	}
 	id := desktopID(q.GetName(), q.GetRequestId())
 	if _, err := s.fleet.Find(ctx, q.GetName()); errors.Is(err, directory.ErrNotFound) {
-		err = s.atSnapshots(ctx, q.GetSource(), []string{q.GetSnapshot()}, func(ctx context.Context, open []*disk.Snapshot) error {
+		err = s.atSnapshots(ctx, q.GetSource(), []string{q.GetSnapshot()}, true, func(ctx context.Context, open []*disk.Snapshot) error {
 			return s.clone(ctx, id, q, open[0])
 		}, func(ctx context.Context, p fleet.Peer) (err error) {
 			answer, err = p.CloneSnapshot(ctx, q)

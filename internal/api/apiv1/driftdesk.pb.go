@@ -8861,7 +8861,7 @@ type CreateDesktopRequest struct {
 	GuestArgs string `protobuf:"bytes,7,opt,name=guest_args,json=guestArgs,proto3" json:"guest_args,omitempty"`
 	// As in AssignDesktop. Empty means nobody.
 	User string `protobuf:"bytes,8,opt,name=user,proto3" json:"user,omitempty"`
-	// The image was imported for this desktop alone, so its name and its top layer are erased with the desktop.
+	// The image was imported for this desktop alone, so its name and its top layer are erased with the desktop. It is refused for any other.
 	PrivateImage bool `protobuf:"varint,9,opt,name=private_image,json=privateImage,proto3" json:"private_image,omitempty"`
 	// As in AssignDesktop.
 	SameUser bool `protobuf:"varint,10,opt,name=same_user,json=sameUser,proto3" json:"same_user,omitempty"`
@@ -12416,7 +12416,9 @@ type ListSnapshotsResponse struct {
 	Hostless  string `protobuf:"bytes,4,opt,name=hostless,proto3" json:"hostless,omitempty"`
 	DesktopId string `protobuf:"bytes,5,opt,name=desktop_id,json=desktopId,proto3" json:"desktop_id,omitempty"`
 	// Those whose copies are being replaced.
-	DamagedNodes  []string `protobuf:"bytes,6,rep,name=damaged_nodes,json=damagedNodes,proto3" json:"damaged_nodes,omitempty"`
+	DamagedNodes []string `protobuf:"bytes,6,rep,name=damaged_nodes,json=damagedNodes,proto3" json:"damaged_nodes,omitempty"`
+	// Those of their sites that a drain has emptied.
+	DrainedSites  []string `protobuf:"bytes,82,rep,name=drained_sites,json=drainedSites,proto3" json:"drained_sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -12489,6 +12491,13 @@ func (x *ListSnapshotsResponse) GetDesktopId() string {
 func (x *ListSnapshotsResponse) GetDamagedNodes() []string {
 	if x != nil {
 		return x.DamagedNodes
+	}
+	return nil
+}
+
+func (x *ListSnapshotsResponse) GetDrainedSites() []string {
+	if x != nil {
+		return x.DrainedSites
 	}
 	return nil
 }
@@ -20022,7 +20031,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\n" +
 	"other_user\x18\x9b\x03 \x01(\bR\totherUser\"*\n" +
 	"\x14ListSnapshotsRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xf0\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x95\x02\n" +
 	"\x15ListSnapshotsResponse\x124\n" +
 	"\tsnapshots\x18\x01 \x03(\v2\x16.driftdesk.v1.SnapshotR\tsnapshots\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x12\x14\n" +
@@ -20030,7 +20039,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\bhostless\x18\x04 \x01(\tR\bhostless\x12\x1d\n" +
 	"\n" +
 	"desktop_id\x18\x05 \x01(\tR\tdesktopId\x12#\n" +
-	"\rdamaged_nodes\x18\x06 \x03(\tR\fdamagedNodes\"x\n" +
+	"\rdamaged_nodes\x18\x06 \x03(\tR\fdamagedNodes\x12#\n" +
+	"\rdrained_sites\x18R \x03(\tR\fdrainedSites\"x\n" +
 	"\x13TakeSnapshotRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +

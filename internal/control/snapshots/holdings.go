@@ -3,6 +3,7 @@ package snapshots
 import (
 	"slices"
 
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/inventory"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
@@ -47,6 +48,11 @@ func (s *Shelf) followDrain() {
 			a.record = nil
 		}
 	}
+}
+
+// Closing returns the sites that a drain has emptied.
+func (c *Catalog) Closing() []cluster.Site {
+	return SitesOf(c.nodes(func(h Holder) bool { return h.closing }))
 }
 
 // stranded returns the named snapshots and undos that a site's drain waits for. They go like its moves, also while copying ahead is off.

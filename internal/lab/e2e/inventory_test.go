@@ -63,6 +63,8 @@ func TestASitesDrainWaitsUntilAnotherHasItsNamedSnapshots(t *testing.T) {
 	kept := slices.Clone(m.want)
 	m.scribble()
 	w.must("site", "drain", "north")
+	w.on("north/1").must("snapshot", "clone", "alice", "kept", "copy")
+	require.EqualValues(t, west, w.desktop("copy").show().GetSite())
 	w.api = w.at("west/1")
 	w.hit(w.Kill, w.Nodes(north)...)
 	w.on("west/1").must("site", "declare-lost", "north", "--switched-off", "--yes", "--any-plan")
@@ -123,4 +125,10 @@ func TestAnOffsiteCopyCountsOnlyOnceTwoNodesHaveItsLayers(t *testing.T) {
 	}
 	w.offsite(north, time.Now())
 	require.GreaterOrEqual(t, len(slices.DeleteFunc(w.holders(private), func(n cluster.Node) bool { return n.Site() != west })), inventory.SafeCopies)
+}
+
+func TestASharedImageCannotBeMadeToGoWithOneDesktop(t *testing.T) {
+	w := twoSites(t)
+	_, err := w.api.CreateDesktop(w.soon(), &apiv1.CreateDesktopRequest{Name: "alice", Site: "north", Image: "base", PrivateImage: true, MemoryBytes: mib})
+	require.ErrorContains(t, err, "image base is shared")
 }

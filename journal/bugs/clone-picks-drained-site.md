@@ -1,0 +1,13 @@
+# `snapshot clone` was refused if it picked a node at a drained site
+
+**Found by** a tester of release 6.
+
+**How it showed.** It was found by reading. A drained site keeps its snapshots, and takes no new desktop.
+
+**Cause.** A clone is made at the nearest node that has the snapshot.
+
+**Fix.** It passes over the sites that a drain has emptied. If no other has the snapshot, that is first brought to the desktop's host.
+
+**Cost.** None.
+
+**Test.** `TestASitesDrainWaitsUntilAnotherHasItsNamedSnapshots` on real nodes.
