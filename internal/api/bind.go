@@ -10,6 +10,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/api/revision"
 )
 
 // bindWithin is how old a call may be when it is bound. After a longer wait, what was found need not be what was meant.
@@ -27,12 +28,16 @@ func (s *server) bind(ctx context.Context, q client.Order) error {
 	return nil
 }
 
-// bindUnary binds each order that is not for a desktop. Those are bound as they are routed.
+// bindUnary refuses an order with the revision of another subject, and binds each that is not for a desktop. Those are bound as they are routed.
 func (s *server) bindUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		_, slow := request.Any().(*apiv1.RecoverSiteRequest) // to bind, so its handler does that
-		if order, ok := request.Any().(client.Order); ok && client.Subject(order) != nil && !auth.CallerOf(ctx).Fetch && !slow {
-			if err := s.bind(ctx, order); err != nil {
+		if order, ok := request.Any().(client.Order); ok && !auth.CallerOf(ctx).Fetch {
+			err := revision.ErrIfForAnother(order, s.Roster.Sites())
+			if err == nil && client.Subject(order) != nil && !slow {
+				err = s.bind(ctx, order)
+			}
+			if err != nil {
 				return nil, err
 			}
 		}

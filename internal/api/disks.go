@@ -90,6 +90,9 @@ func (s *server) OpenDisk(ctx context.Context, stream *connect.BidiStream[apiv1.
 		return err
 	}
 	defer conn.Close()
+	if err := revision.ErrIfForAnother(q, s.Roster.Sites()); err != nil {
+		return err
+	}
 	there := func(ctx context.Context, p fleet.Peer) error {
 		host, err := tunnel.Dial(ctx, p, q, conn.SetBookmark)
 		if err != nil {

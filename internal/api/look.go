@@ -25,6 +25,14 @@ import (
 const lookWithin = time.Second
 
 func (s *server) GetRevision(ctx context.Context, q *apiv1.GetRevisionRequest) (*apiv1.GetRevisionResponse, error) {
+	answer, err := look(ctx, s, q)
+	if err != nil {
+		return nil, err
+	}
+	return revision.Label(answer, q)
+}
+
+func look(ctx context.Context, s *server, q *apiv1.GetRevisionRequest) (*apiv1.GetRevisionResponse, error) {
 	switch subject := q.GetSubject().(type) {
 	case *apiv1.GetRevisionRequest_Site:
 		site, err := s.fleet.ChooseSite(subject.Site)

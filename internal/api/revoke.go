@@ -62,11 +62,14 @@ func (s *server) revokeAt(ctx context.Context, sites []cluster.Site, q *apiv1.Re
 		return nil, err
 	}
 	inForce := time.Now().Add(found.GetLeaseLeft().AsDuration())
+	var spared bool
 	other := func(t *apiv1.Token) bool {
-		if all {
-			return late && seen.Precedes(t)
+		if !all {
+			return t.GetId() != q.GetTokenId()
 		}
-		return t.GetId() != q.GetTokenId()
+		later := late && seen.Precedes(t)
+		spared = spared || later && t.GetState() == apiv1.TokenState_TOKEN_STATE_LIVE
+		return later
 	}
 	tokens := slices.DeleteFunc(tokensOf(found.GetDesktops(), found.GetTokens()...), other)
 	if all || len(tokens) == 0 { // a desktop that was moving may have been in no site's answer
@@ -106,6 +109,8 @@ func (s *server) revokeAt(ctx context.Context, sites []cluster.Site, q *apiv1.Re
 		unreachable, again, removed = slices.Concat(unreachable, failed), len(failed) > 0, recorded.GetRemoved()
 	}
 	switch {
+	case spared && len(tokens) == 0:
+		return nil, fmt.Errorf("user %s %w, and has only tokens that were issued since: none was revoked", q.GetUser(), ledger.ErrOvertaken)
 	case all && late && q.GetLeft(): // the name may mean someone else by now
 		return nil, fault.Detailed(connect.CodeFailedPrecondition, fmt.Errorf("the order was held up, so user %s has lost their tokens but is not removed: repeat it", q.GetUser()), new(apiv1.Overtaken))
 	case known || len(unreachable) > 0:

@@ -16,6 +16,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/revision"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
 // A fakeSite lists its desktops, and keeps the last revocation that it is sent.
@@ -123,6 +124,14 @@ func TestALateRevocationSparesNoTokenOfADesktopThatItsSenderCouldNotSee(t *testi
 	_, err = s.revokeAt(ctx, fakeSites, &apiv1.RevokeTokensRequest{User: "ann", Seen: seen.String()})
 	require.NoError(t, err)
 	require.Equal(t, []string{"unseen"}, slow.last().GetTokenIds())
+}
+
+func TestALateRevocationThatSparesEveryTokenSaysSo(t *testing.T) {
+	seen, since := revision.Revision{At: time.Now().Add(-time.Minute)}.String(), withToken("new", "ann", time.Now())
+	since[0].Tokens[0].State = apiv1.TokenState_TOKEN_STATE_LIVE
+	s, ctx := facingSites(t, new(fakeSite), &fakeSite{desktops: since}, nil)
+	_, err := s.revokeAt(ctx, fakeSites, &apiv1.RevokeTokensRequest{User: "ann", Seen: seen})
+	require.ErrorIs(t, err, ledger.ErrOvertaken)
 }
 
 func TestARevisionPrecedesTheLaterTokensOfDesktopsThatItCovers(t *testing.T) {

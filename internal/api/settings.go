@@ -115,7 +115,10 @@ func (s *server) settingOrderOf(ctx context.Context, q *apiv1.SetSettingRequest)
 	if err := settings.CheckOrder(o.Key, o.Site, o.Value); err != nil {
 		return o, fault.Invalid("%v", err)
 	}
-	if err := settings.CheckBeside(s.Site.Agent.Settings().Agreed, o); err != nil {
+	s.Site.Do(func() {
+		err = settings.CheckBeside(s.Site.Agent.Settings().Agreed, s.Site.Agent.State().Settings.Carried, o)
+	})
+	if err != nil {
 		return o, fault.Invalid("%v", err)
 	}
 	if o.Issued, err = revision.GivenAt(q); err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
+	"github.com/driftdesk/driftdesk/internal/api/revision"
 	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/storage/image"
@@ -32,7 +33,7 @@ func (s *Library) ImportImage(ctx context.Context, stream *upload) (*apiv1.Impor
 	}
 	header := stream.Msg().GetHeader()
 	name, size := header.GetName(), header.GetSizeBytes()
-	if err := field.CheckName("image", name); err != nil {
+	if err := cmp.Or(field.CheckName("image", name), revision.ErrIfForAnother(header, s.Roster.Sites())); err != nil {
 		return nil, err
 	}
 	if size == 0 || size > MaxDisk {

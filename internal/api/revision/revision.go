@@ -52,7 +52,7 @@ func Parse(text string) (*Revision, error) {
 
 // ErrMalformed refuses a text that is no revision, or none for the order that it came with.
 func ErrMalformed(text string) error {
-	return fault.Invalid("%.80q is not a revision for this order: pass on the one that GetDesktop or GetRevision gave", text)
+	return fault.Invalid("%.80q is not a revision for this order: pass on the one that GetRevision gave for its subject, or GetDesktop for an order about that desktop", text)
 }
 
 // Seen returns what the ledger is told of one of the revision's keys.

@@ -156,14 +156,17 @@ func Stated(n config.Node) map[string]string {
 	return stated
 }
 
-// CheckBeside says why an order does not go with the settings in force, if it does not.
-func CheckBeside(inForce config.Agreed, o ledger.SettingOrder) error {
+// CheckBeside says why an order does not go with the settings in force, if it does not. Withdrawing a value uncovers the one that was carried over, or the default.
+func CheckBeside(inForce config.Agreed, carried map[string]string, o ledger.SettingOrder) error {
 	s, err := Find(o.Key)
-	if err != nil || o.Value == "" || !strings.HasPrefix(o.Key, "snapshots.") { // only those depend on each other
+	if err != nil || s.safer == nil || !strings.HasPrefix(o.Key, "snapshots.") { // only their counts depend on each other
 		return err
 	}
-	changed, err := s.With(inForce, o.Value)
-	return cmp.Or(err, changed.Check())
+	changed, err := s.With(inForce, cmp.Or(o.Value, carried[o.Key], s.Text(config.DefaultAgreed())))
+	if err != nil || s.safer(changed, inForce) <= 0 { // orders that crossed may have left too many
+		return err
+	}
+	return changed.Check()
 }
 
 // IsDefault reports whether a has the value that the setting has if nobody sets it.

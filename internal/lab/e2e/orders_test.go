@@ -99,6 +99,36 @@ func TestOrders(t *testing.T) {
 		_, err := w.api.StopDesktop(w.soon(), &apiv1.StopDesktopRequest{Name: w.idle(newName()).name, Seen: "7"})
 		require.Equal(w.t, connect.CodeInvalidArgument, connect.CodeOf(err))
 	})
+	w.each("one with the revision of another subject is refused", func(w *world) {
+		d, ctx := w.idle(newName()), w.soon()
+		invalid := func(_ any, err error) {
+			w.t.Helper()
+			require.ErrorContains(w.t, err, "is not a revision for this order")
+		}
+		settings := new(apiv1.SetSettingRequest)
+		require.NoError(w.t, client.Bind(ctx, w.api, settings))
+		for _, seen := range []string{d.revision(), d.show().GetRevision(), settings.GetSeen()} {
+			invalid(w.api.RevokeTokens(ctx, &apiv1.RevokeTokensRequest{User: "ann", All: true, Seen: seen}))
+			invalid(w.api.PauseMoves(ctx, &apiv1.PauseMovesRequest{Paused: true, All: true, Seen: seen}))
+			upload, err := w.api.ImportImage(ctx)
+			require.NoError(w.t, err)
+			require.NoError(w.t, upload.Send(&apiv1.ImportImageRequest{Part: &apiv1.ImportImageRequest_Header_{Header: &apiv1.ImportImageRequest_Header{Name: "other", SizeBytes: 1, Seen: seen}}}))
+			invalid(upload.CloseAndReceive())
+		}
+		stream, err := w.api.OpenDisk(ctx)
+		require.NoError(w.t, err)
+		require.NoError(w.t, stream.Send(&apiv1.OpenDiskRequest{Name: d.name, Seen: settings.GetSeen()}))
+		invalid(stream.Receive())
+	})
+	w.each("a late deletion spares a later snapshot of its name", func(w *world) {
+		name := w.idle(newName()).name
+		w.must("snapshot", "take", name, "nightly")
+		late := heldUp(w, w.api.DeleteSnapshot, &apiv1.DeleteSnapshotRequest{Name: name, Snapshot: "nightly"})
+		w.must("snapshot", "delete", name, "nightly")
+		w.must("snapshot", "take", name, "nightly")
+		w.refusesAsLate(late)
+		require.Contains(w.t, w.must("snapshot", "list", name), "nightly")
+	})
 	w.each("each of a crowd of requests for one desktop can be followed to its end", func(w *world) {
 		d := w.idle(newName())
 		ctx, ids := w.soon(), make([]string, 100)
