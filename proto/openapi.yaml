@@ -3237,6 +3237,10 @@ components:
         desktop:
           title: desktop
           $ref: '#/components/schemas/driftdesk.v1.Desktop'
+        notice:
+          type: string
+          title: notice
+          description: Says if the last user's SSH keys and user data have been dropped.
       title: AssignDesktopResponse
       additionalProperties: false
     driftdesk.v1.BookRequest:
@@ -8119,6 +8123,17 @@ components:
             - "null"
           title: outward
           description: Whether a qemu guest may connect outwards. Unset leaves that as it is.
+        sshKeys:
+          type:
+            - string
+            - "null"
+          title: ssh_keys
+          description: A qemu guest's public SSH keys, a line each, and its user data. Both are for its present user alone. Unset leaves one as it is.
+        userData:
+          type:
+            - string
+            - "null"
+          title: user_data
         seen:
           type: string
           title: seen

@@ -40,6 +40,7 @@ func (s *server) CopyCheckpoint(ctx context.Context, q *apiv1.CopyCheckpointRequ
 	var refusal error
 	err = s.local.ReadLatest(ctx, func(state *ledger.State) {
 		spec = state.Desktop(c.GetDesktop()).Spec
+		spec.Args = spec.Impersonal() // the copy is nobody's
 		checkpoint, refusal = s.Site.Agent.Copies().Read(c.GetDesktop(), q.GetId(), root)
 		if image, taken := state.Images[name]; taken && !image.Private {
 			refusal = fmt.Errorf("image %s %w", name, ledger.ErrExists)
@@ -68,6 +69,7 @@ func (s *server) argsOfCopy(ctx context.Context, original ledger.Spec, layers []
 		return "", err
 	}
 	settings, err := qemu.ParseSettings(original.Args)
+	settings.Reseeded, settings.Owner, settings.OwnerGeneration = 0, "", 0
 	settings.NoOutward, settings.Board = true, needs.FitCopy(settings.Board, clone)
 	return settings.Args(), cmp.Or(err, s.errIfTooNew(settings))
 }

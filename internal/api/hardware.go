@@ -46,9 +46,9 @@ func (s *server) hardware(d *ledger.Desktop, q *apiv1.SetHardwareRequest) (set l
 	if d.Spec.Guest == qemu.Command {
 		set.MemoryBytes = qemu.RoundMemory(set.MemoryBytes)
 	}
-	if settings, err := qemu.ParseSettings(set.Args); q.GetCpus() != 0 || q.Outward != nil || q.GetProcessor() != "" || settings.IsUEFI() {
+	if settings, err := qemu.ParseSettings(set.Args); q.GetCpus() != 0 || q.Outward != nil || q.GetProcessor() != "" || q.SshKeys != nil || q.UserData != nil || settings.IsUEFI() {
 		if err != nil || d.Spec.Guest != qemu.Command {
-			return set, fault.Invalid("desktop %s is a %s guest, and only a qemu guest has a number of CPUs, a processor or an outward network", d.Name, d.Spec.Guest)
+			return set, fault.Invalid("desktop %s is a %s guest, and only a qemu guest has a number of CPUs, a processor, an outward network, SSH keys or user data", d.Name, d.Spec.Guest)
 		}
 		if settings.CPUs = cmp.Or(int(q.GetCpus()), settings.CPUs); q.Outward != nil {
 			settings.NoOutward = !q.GetOutward()
@@ -57,7 +57,9 @@ func (s *server) hardware(d *ledger.Desktop, q *apiv1.SetHardwareRequest) (set l
 		if err := settings.Grow(d.Spec.DiskBytes, set.DiskBytes); err != nil {
 			return set, fault.Invalid("desktop %s: %w", d.Name, err)
 		}
-		if err := s.errIfTooNew(settings); err != nil {
+		var version int
+		s.Site.Read(func(state *ledger.State) { version = state.Version })
+		if err := cmp.Or(reseed(&settings, d, q, version), s.errIfTooNew(settings)); err != nil {
 			return set, err
 		}
 		settings.Board = settings.Brief()

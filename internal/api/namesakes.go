@@ -33,7 +33,7 @@ type namesakes struct {
 
 	unsigned bool // a live token has been left out for want of an endorsement
 
-	sequels map[uint64]uint64 // as ledger.State.MergedUsers
+	sequels ledger.Merges
 }
 
 // namesakes does not wait for the sites that are known to be silent.
@@ -79,13 +79,7 @@ func (n namesakes) last() uint64 {
 
 // is reports whether a generation of the name is the tenant's own, even if they have been taken for a newcomer in between.
 func (n namesakes) is(t ledger.Tenant, generation uint64) bool {
-	first := func(person uint64) uint64 {
-		for earlier, ok := n.sequels[person]; ok && earlier < person; earlier, ok = n.sequels[person] {
-			person = earlier
-		}
-		return person
-	}
-	return t.User == n.user && first(t.Generation/ledger.PerPerson) == first(generation/ledger.PerPerson)
+	return n.sequels.Same(t, ledger.Tenant{User: n.user, Generation: generation})
 }
 
 // succeeded reports whether the user of a generation has been removed, or their name has gone to someone else.

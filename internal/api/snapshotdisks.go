@@ -179,26 +179,27 @@ func creationOf(q *apiv1.CloneSnapshotRequest) *apiv1.CreateDesktopRequest {
 	return &apiv1.CreateDesktopRequest{Name: q.GetName(), User: q.GetUser(), SameUser: q.GetSameUser(), Seen: q.GetSeen()}
 }
 
-// errIfNamesake refuses a clone to a user who only has the name of the snapshot's, since whoever types that name means the other.
-func (s *server) errIfNamesake(ctx context.Context, q *apiv1.CloneSnapshotRequest, of ledger.Tenant) error {
+// specOfClone returns what its user may have of a snapshot's spec.
+// It refuses a clone to a user who only has the name of the snapshot's, since whoever types that name means the other.
+func (s *server) specOfClone(ctx context.Context, q *apiv1.CloneSnapshotRequest, spec ledger.Spec, of ledger.Tenant) (ledger.Spec, error) {
 	if q.GetUser() == "" {
-		return nil
+		return specFor(spec, of, ledger.Tenant{}, nil), nil
 	}
 	known := s.namesakes(ctx, q.GetUser())
 	c, err := known.assign(&ledger.Desktop{Name: q.GetName()}, q.GetSameUser())
 	switch {
 	case err != nil || of.User != q.GetUser() || known.is(of, c.Generation):
-		return err
+		return specFor(spec, of, ledger.Tenant{User: q.GetUser(), Generation: c.Generation}, known.sequels), err
 	case known.is(of, known.last()):
-		return fault.Errorf(connect.CodeFailedPrecondition, "user %s has no desktop, so would be taken to be new, and the snapshot is the last one's of that name: add --same-user if it is that person", of.User)
+		return spec, fault.Errorf(connect.CodeFailedPrecondition, "user %s has no desktop, so would be taken to be new, and the snapshot is the last one's of that name: add --same-user if it is that person", of.User)
 	}
-	return fault.Errorf(connect.CodeFailedPrecondition, "the snapshot is of an earlier user named %s: to give their files to the present one, leave --user out, and then run 'driftdesk desktop assign'", of.User)
+	return spec, fault.Errorf(connect.CodeFailedPrecondition, "the snapshot is of an earlier user named %s: to give their files to the present one, leave --user out, and then run 'driftdesk desktop assign'", of.User)
 }
 
 // clone makes the snapshot a private layer, as an import would. So the new desktop is whole from its first moment, and needs nothing that is erased with the old one.
-func (s *server) clone(ctx context.Context, id string, q *apiv1.CloneSnapshotRequest, from *disk.Snapshot) (err error) {
-	old := from.Spec
-	if err := s.errIfNamesake(ctx, q, from.Tenant); err != nil {
+func (s *server) clone(ctx context.Context, id string, q *apiv1.CloneSnapshotRequest, from *disk.Snapshot) error {
+	old, err := s.specOfClone(ctx, q, from.Spec, from.Tenant)
+	if err != nil {
 		return err
 	}
 	s.local.Note(ctx, "desktop.copy", q.GetSource(), fmt.Sprintf("its snapshot %s, as %s", from.Name, q.GetName()))

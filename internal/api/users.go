@@ -42,6 +42,7 @@ func (s *server) AssignDesktop(ctx context.Context, q *apiv1.AssignDesktopReques
 		if err := s.errIfNoneWouldHear(ctx, c); err != nil {
 			return nil, err
 		}
+		before := s.Site.Record(q.GetName())
 		if err := s.local.Change(ctx, q, c); err != nil {
 			return nil, err
 		}
@@ -52,7 +53,7 @@ func (s *server) AssignDesktop(ctx context.Context, q *apiv1.AssignDesktopReques
 		if err != nil {
 			return nil, err
 		}
-		return &apiv1.AssignDesktopResponse{Desktop: s.views.Describe(v)}, nil
+		return &apiv1.AssignDesktopResponse{Desktop: s.views.Describe(v), Notice: droppedNotice(before, v.Desktop)}, nil
 	})
 }
 

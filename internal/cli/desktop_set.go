@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -19,7 +20,7 @@ func newDesktopSetCommand() *cobra.Command {
 	var cmd *cobra.Command
 	var memory, disk string
 	var cpus uint32
-	var processor string
+	var processor, keyFile, userData string
 	var outward bool
 	size := func(flag, text string) (uint64, error) {
 		if !cmd.Flags().Changed(flag) {
@@ -51,6 +52,15 @@ func newDesktopSetCommand() *cobra.Command {
 			if cmd.Flags().Changed("outward") {
 				request.Outward = &outward
 			}
+			if request.SshKeys, err = fileFlag(cmd, "ssh-key", keyFile, func(path string) (string, error) {
+				keys, err := readSSHKeys(path)
+				return strings.Join(keys, "\n"), err
+			}); err != nil {
+				return nil, err
+			}
+			if request.UserData, err = fileFlag(cmd, "user-data", userData, readUserData); err != nil {
+				return nil, err
+			}
 			if request.MemoryBytes, err = size("memory", memory); err != nil {
 				return nil, err
 			}
@@ -63,6 +73,8 @@ func newDesktopSetCommand() *cobra.Command {
 
 A disk never shrinks. The new space reads as zeros, and cloud-init grows the root file system into it at the next boot.
 
+New SSH keys or user data are for its present user alone. At the next boot cloud-init sets the guest up anew with them, which gives it new host keys.
+
 --sleep-after is given alone, and needs no stop.`
 	cmd.Example = "  driftdesk desktop set alice --memory 4GiB --cpus 4 --disk 60GiB\n  driftdesk desktop set alice --sleep-after 30m"
 	cmd.Flags().StringVar(&memory, "memory", "", "the new `SIZE` of its memory")
@@ -70,13 +82,29 @@ A disk never shrinks. The new space reads as zeros, and cloud-init grows the roo
 	cmd.Flags().Uint32Var(&cpus, "cpus", 0, "a qemu guest's new `NUMBER` of processors")
 	cmd.Flags().StringVar(&processor, "processor", "", "a qemu guest's new `LEVEL` of processor: x86-64-v2 or x86-64-v3")
 	cmd.Flags().BoolVar(&outward, "outward", false, "let a qemu guest connect outwards, or with --outward=false stop that")
+	cmd.Flags().StringVar(&keyFile, "ssh-key", "", "a `FILE` of a qemu guest's new public SSH keys, or \"\" for none")
+	cmd.Flags().StringVar(&userData, "user-data", "", "a `FILE` of a qemu guest's new user data, or \"\" for none")
 	sleepAfterFlag(cmd, &sleepAfter, "")
-	hardware := []string{"memory", "disk", "cpus", "processor", "outward"}
+	hardware := []string{"memory", "disk", "cpus", "processor", "outward", "ssh-key", "user-data"}
 	for _, flag := range hardware {
 		cmd.MarkFlagsMutuallyExclusive(flag, "sleep-after")
 	}
 	cmd.MarkFlagsOneRequired(append(hardware, "sleep-after")...)
 	return cmd
+}
+
+// fileFlag returns nil for a flag that was not given, and an empty text for one that names no file.
+func fileFlag(cmd *cobra.Command, flag, path string, read func(path string) (string, error)) (*string, error) {
+	if !cmd.Flags().Changed(flag) {
+		return nil, nil
+	} else if path == "" {
+		return new(""), nil
+	}
+	text, err := read(path)
+	if err != nil {
+		return nil, exitf(exitUsage, "--%s %s: %w", flag, path, err)
+	}
+	return &text, nil
 }
 
 func printHardware(w io.Writer, d *apiv1.Desktop) {

@@ -10189,8 +10189,11 @@ type SetHardwareRequest struct {
 	// Only for a qemu guest.
 	Processor string `protobuf:"bytes,5,opt,name=processor,proto3" json:"processor,omitempty"`
 	// Whether a qemu guest may connect outwards. Unset leaves that as it is.
-	Outward       *bool  `protobuf:"varint,330,opt,name=outward,proto3,oneof" json:"outward,omitempty"`
-	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
+	Outward *bool `protobuf:"varint,330,opt,name=outward,proto3,oneof" json:"outward,omitempty"`
+	// A qemu guest's public SSH keys, a line each, and its user data. Both are for its present user alone. Unset leaves one as it is.
+	SshKeys       *string `protobuf:"bytes,730,opt,name=ssh_keys,json=sshKeys,proto3,oneof" json:"ssh_keys,omitempty"`
+	UserData      *string `protobuf:"bytes,731,opt,name=user_data,json=userData,proto3,oneof" json:"user_data,omitempty"`
+	Seen          string  `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -10265,6 +10268,20 @@ func (x *SetHardwareRequest) GetOutward() bool {
 		return *x.Outward
 	}
 	return false
+}
+
+func (x *SetHardwareRequest) GetSshKeys() string {
+	if x != nil && x.SshKeys != nil {
+		return *x.SshKeys
+	}
+	return ""
+}
+
+func (x *SetHardwareRequest) GetUserData() string {
+	if x != nil && x.UserData != nil {
+		return *x.UserData
+	}
+	return ""
 }
 
 func (x *SetHardwareRequest) GetSeen() string {
@@ -15769,8 +15786,10 @@ func (x *AssignDesktopRequest) GetNobody() bool {
 }
 
 type AssignDesktopResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Desktop       *Desktop               `protobuf:"bytes,1,opt,name=desktop,proto3" json:"desktop,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Desktop *Desktop               `protobuf:"bytes,1,opt,name=desktop,proto3" json:"desktop,omitempty"`
+	// Says if the last user's SSH keys and user data have been dropped.
+	Notice        string `protobuf:"bytes,730,opt,name=notice,proto3" json:"notice,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -15810,6 +15829,13 @@ func (x *AssignDesktopResponse) GetDesktop() *Desktop {
 		return x.Desktop
 	}
 	return nil
+}
+
+func (x *AssignDesktopResponse) GetNotice() string {
+	if x != nil {
+		return x.Notice
+	}
+	return ""
 }
 
 type PinDesktopRequest struct {
@@ -19858,7 +19884,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\atimeout\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\atimeout\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"F\n" +
 	"\x13StopDesktopResponse\x12/\n" +
-	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"\xdc\x01\n" +
+	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"\xbb\x02\n" +
 	"\x12SetHardwareRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fmemory_bytes\x18\x02 \x01(\x04R\vmemoryBytes\x12\x12\n" +
@@ -19866,10 +19892,15 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\n" +
 	"disk_bytes\x18\x04 \x01(\x04R\tdiskBytes\x12\x1c\n" +
 	"\tprocessor\x18\x05 \x01(\tR\tprocessor\x12\x1e\n" +
-	"\aoutward\x18\xca\x02 \x01(\bH\x00R\aoutward\x88\x01\x01\x12\x12\n" +
+	"\aoutward\x18\xca\x02 \x01(\bH\x00R\aoutward\x88\x01\x01\x12\x1f\n" +
+	"\bssh_keys\x18\xda\x05 \x01(\tH\x01R\asshKeys\x88\x01\x01\x12!\n" +
+	"\tuser_data\x18\xdb\x05 \x01(\tH\x02R\buserData\x88\x01\x01\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seenB\n" +
 	"\n" +
-	"\b_outward\"_\n" +
+	"\b_outwardB\v\n" +
+	"\t_ssh_keysB\f\n" +
+	"\n" +
+	"_user_data\"_\n" +
 	"\x13SetHardwareResponse\x12/\n" +
 	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\x12\x17\n" +
 	"\x06notice\x18\xde\x02 \x01(\tR\x06notice\"\x8b\x01\n" +
@@ -20292,9 +20323,10 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\vkeep_memory\x18\x04 \x01(\bR\n" +
 	"keepMemory\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\x12\x16\n" +
-	"\x06nobody\x18\x0e \x01(\bR\x06nobody\"H\n" +
+	"\x06nobody\x18\x0e \x01(\bR\x06nobody\"a\n" +
 	"\x15AssignDesktopResponse\x12/\n" +
-	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\"k\n" +
+	"\adesktop\x18\x01 \x01(\v2\x15.driftdesk.v1.DesktopR\adesktop\x12\x17\n" +
+	"\x06notice\x18\xda\x05 \x01(\tR\x06notice\"k\n" +
 	"\x11PinDesktopRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06pinned\x18\x02 \x01(\bR\x06pinned\x12\x16\n" +

@@ -98,8 +98,8 @@ func (v View) Describe(p send.Progress) *apiv1.Desktop {
 		settings, _ := qemu.ParseSettings(v.Spec.Args) // which have passed a check
 		d.Cpus, d.Firmware, d.Processor = uint32(settings.CPUs), string(cmp.Or(settings.Firmware, qemu.BIOS)), string(cmp.Or(settings.Processor, qemu.V2))
 		d.NoOutward = qemu.NoOutward(v.Spec.Args)
-		if settings.Firmware != "" || settings.Processor != "" {
-			settings.Board = qemu.Board{}
+		if settings.Firmware != "" || settings.Processor != "" || settings.Reseeded != 0 || settings.Owner != "" {
+			settings.Board, settings.Reseeded, settings.Owner, settings.OwnerGeneration = qemu.Board{}, 0, "", 0
 			d.GuestArgsDigest = guest.ArgsDigest(settings.Args())
 		}
 	}

@@ -77,8 +77,8 @@ type State struct {
 	LostBeforeLapse map[string][]cluster.Site `cbor:"Outlived,omitempty"`
 
 	// MergedUsers has, for each name, the persons who have turned out to be an earlier one. The inner maps are replaced, never changed.
-	MergedUsers map[string]map[uint64]uint64 `cbor:"Sequels,omitempty"`
-	Rebalancing Rebalancing                  `cbor:",omitzero"`
+	MergedUsers map[string]Merges `cbor:"Sequels,omitempty"`
+	Rebalancing Rebalancing       `cbor:",omitzero"`
 
 	Drains     map[cluster.Node]Drain `cbor:",omitempty"`
 	Pause      Pause                  `cbor:",omitzero"`

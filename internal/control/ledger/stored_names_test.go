@@ -13,7 +13,7 @@ func TestRenamedFieldsAreStoredUnderTheirOldNames(t *testing.T) {
 	for name, value := range map[string]any{
 		"Wary":     Review{TwinsPossible: true},
 		"Excused":  Review{OperatorSaidNotRestored: true},
-		"Sequels":  State{MergedUsers: map[string]map[uint64]uint64{"ann": {2: 1}}},
+		"Sequels":  State{MergedUsers: map[string]Merges{"ann": {2: 1}}},
 		"Onces":    State{AppliedOrderIDs: []Once{{ID: "a"}}},
 		"Outlived": State{LostBeforeLapse: map[string][]cluster.Site{"ann": {"b"}}},
 	} {

@@ -33,7 +33,7 @@ func (t *txn) edit(name string, change func(*Desktop) error) error {
 	d.endParting()
 	t.compareDisk(old, d)
 	t.followTokens(old, d)
-	t.syncUser(old, d)
+	t.followUser(old, d)
 	t.followTrashed(old, d)
 	t.followKeeping(old, d)
 	t.followIdle(old, d)

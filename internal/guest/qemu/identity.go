@@ -35,8 +35,12 @@ func (id identity) uuid() string {
 // writeSeed makes the disk from which cloud-init's NoCloud source takes a guest's name and keys.
 // Each node makes its own. They differ only in their dates, so a guest may move while it reads one.
 func writeSeed(path string, c guest.Config, s Settings) error {
+	instance := identityOf(c).uuid()
+	if s.Reseeded != 0 { // cloud-init takes keys and user data only once for each instance
+		instance += fmt.Sprint("-", s.Reseeded)
+	}
 	metadata, err := json.Marshal(map[string]any{ // JSON is YAML
-		"instance-id": identityOf(c).uuid(), "local-hostname": c.Desktop, "public-keys": append([]string{}, s.SSHKeys...),
+		"instance-id": instance, "local-hostname": c.Desktop, "public-keys": append([]string{}, s.SSHKeys...),
 	})
 	if err != nil {
 		return err

@@ -27,6 +27,12 @@ type Settings struct {
 	CPUs     int      `toml:"cpus"`
 	SSHKeys  []string `toml:"ssh_keys,omitempty"`  // public, each as in an authorized_keys file; the release before refuses any
 	UserData string   `toml:"user_data,omitempty"` // for cloud-init
+
+	// Reseeded counts how often those two have been replaced, and the rest says for whom that was last done, if the desktop had a user.
+	Reseeded        int    `toml:"reseeded,omitempty"`
+	Owner           string `toml:"owner,omitempty"`
+	OwnerGeneration uint64 `toml:"owner_generation,omitempty"`
+
 	Board
 
 	// NoOutward allows the guest no connection of its own. A node that does not know the key refuses the guest, and so lets nothing out either.
