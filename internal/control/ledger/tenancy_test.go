@@ -160,7 +160,7 @@ func TestALedgerMentionsAUserWhereverAListWouldFindThem(t *testing.T) {
 		"a desktop that left":   {Leavers: []Leaver{{Name: "d", User: "Ann"}}},
 		"a token":               {Users: Users{"ann": {{ID: pki.TokenID{1}}}}},
 		"an earlier generation": {Generations: map[string]uint64{"ann": PerPerson}},
-		"a merged generation":   {MergedUsers: map[string]map[uint64]uint64{"ann": {2: 1}}},
+		"a merged generation":   {MergedUsers: map[string]Merges{"ann": {2: 1}}},
 	} {
 		require.True(t, s.Mentions("ann"), trace)
 		require.False(t, s.Mentions("bob"), trace)
