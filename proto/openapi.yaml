@@ -3984,6 +3984,13 @@ components:
           title: earlier_user_generation
           format: int64
           description: If its user was taken for a newcomer, the generation that their name had before. Otherwise user_generation.
+        userReturned:
+          type:
+            - integer
+            - string
+          title: user_returned
+          format: int64
+          description: How many persons of its name before its user were that same one, who was removed and taken back.
         guestAtFault:
           type: boolean
           title: guest_at_fault

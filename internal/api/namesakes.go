@@ -97,7 +97,7 @@ func (n namesakes) theirs() []*apiv1.Desktop {
 // assign returns the command that gives d to the name. The operator asks for its last user by same, or by giving them back what was theirs.
 func (n namesakes) assign(d *ledger.Desktop, same bool) (ledger.SetUser, error) {
 	last := n.last()
-	c := ledger.SetUser{Name: d.Name, Generation: last, Earlier: last}
+	c := ledger.SetUser{Name: d.Name, Generation: last, Earlier: last, Back: same && n.takesBack(d)}
 	theirs := n.is(d.Tenant(), last) || n.is(d.Predecessor, last)
 	if !same && d.User == n.user {
 		c.Presumed = d.Presumed // from protocol version 5
@@ -120,6 +120,19 @@ func (n namesakes) assign(d *ledger.Desktop, same bool) (ledger.SetUser, error) 
 		}
 	}
 	return n.give(c, n.ownRecords(c.Generation)...)
+}
+
+// takesBack reports whether the name's last user can only be the desktop's own, who has been removed:
+// nobody has had the name since, or they have been taken back at another desktop.
+func (n namesakes) takesBack(d *ledger.Desktop) bool {
+	person := d.Tenant().Generation / ledger.PerPerson
+	if d.Tenant().User != n.user || d.User != "" && !d.Lapsed || person >= n.last()/ledger.PerPerson {
+		return false
+	}
+	since := slices.Concat(field.Each(n.desktops, (*apiv1.Desktop).GetUserGeneration), field.Each(n.recorded, (*apiv1.Token).GetUserGeneration), []uint64{0})
+	return len(n.silent) == 0 && !n.kept() && slices.Max(since)/ledger.PerPerson <= person || slices.ContainsFunc(n.keepers(), func(keeper *apiv1.Desktop) bool {
+		return keeper.GetUserReturned() > 0 && keeper.GetUserGeneration()/ledger.PerPerson-keeper.GetUserReturned() == person-d.Returned
+	})
 }
 
 // ownRecords returns the generation, if its recorded tokens are known to be its user's.

@@ -37,11 +37,12 @@ func droppedNotice(before, after *ledger.Desktop) string {
 
 // reseed gives a desktop's settings the SSH keys and user data that a request has.
 func reseed(s *qemu.Settings, d *ledger.Desktop, q *apiv1.SetHardwareRequest, version int) (err error) {
-	if q.SshKeys == nil && q.UserData == nil {
+	switch {
+	case q.SshKeys == nil && q.UserData == nil:
 		return nil
-	} else if version < ledger.Version7 {
+	case version < ledger.Version7:
 		return fmt.Errorf("a change of SSH keys or user data %w", ledger.ErrTooNew)
-	} else if d.User == "" && d.Predecessor.User != "" {
+	case d.User == "" && d.Predecessor.User != "":
 		return fault.Errorf(connect.CodeFailedPrecondition, "desktop %s has no user, and SSH keys and user data are one user's: first run 'driftdesk desktop assign'", d.Name)
 	}
 	was := *s

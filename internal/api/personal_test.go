@@ -66,3 +66,24 @@ func TestNewKeysAreThePresentUsersAndMakeANewInstance(t *testing.T) {
 	}
 	require.ErrorContains(t, reseed(&s, d, &apiv1.SetHardwareRequest{UserData: new("password: x")}, ledger.Version7), "first line")
 }
+
+func TestARemovedUserIsTakenBackOnlyIfNobodyHasHadTheNameSince(t *testing.T) {
+	d := new(ledger.Desktop)
+	d.Predecessor = ledger.Tenant{User: "ann", Generation: 1000}
+	for name, c := range map[string]struct {
+		namesakes
+		flag, back bool
+	}{
+		"with the flag":       {namesakes{}, true, true},
+		"without it":          {namesakes{}, false, false},
+		"her second desktop":  {namesakes{desktops: []*apiv1.Desktop{{UserGeneration: 2000, UserReturned: 1}}}, true, true},
+		"a newcomer's token":  {namesakes{recorded: []*apiv1.Token{{UserGeneration: 2000}}}, true, false},
+		"a newcomer is there": {namesakes{desktops: []*apiv1.Desktop{{UserGeneration: 2000}}}, true, false},
+		"a site is silent":    {namesakes{silent: []string{"b"}}, true, false},
+	} {
+		c.user, c.latest, c.next = "ann", 2000, 3000
+		set, err := c.assign(d, c.flag)
+		require.NoError(t, err, name)
+		require.Equal(t, c.back, set.Back, name)
+	}
+}

@@ -2478,6 +2478,8 @@ type Desktop struct {
 	UserLapsed bool `protobuf:"varint,244,opt,name=user_lapsed,json=userLapsed,proto3" json:"user_lapsed,omitempty"`
 	// If its user was taken for a newcomer, the generation that their name had before. Otherwise user_generation.
 	EarlierUserGeneration uint64 `protobuf:"varint,247,opt,name=earlier_user_generation,json=earlierUserGeneration,proto3" json:"earlier_user_generation,omitempty"`
+	// How many persons of its name before its user were that same one, who was removed and taken back.
+	UserReturned uint64 `protobuf:"varint,730,opt,name=user_returned,json=userReturned,proto3" json:"user_returned,omitempty"`
 	// Its trouble is its guest's own, which a reboot would end.
 	GuestAtFault bool `protobuf:"varint,245,opt,name=guest_at_fault,json=guestAtFault,proto3" json:"guest_at_fault,omitempty"`
 	// The guest's outward flows that other nodes hold. Only GetDesktop gives them.
@@ -2817,6 +2819,13 @@ func (x *Desktop) GetUserLapsed() bool {
 func (x *Desktop) GetEarlierUserGeneration() uint64 {
 	if x != nil {
 		return x.EarlierUserGeneration
+	}
+	return 0
+}
+
+func (x *Desktop) GetUserReturned() uint64 {
+	if x != nil {
+		return x.UserReturned
 	}
 	return 0
 }
@@ -19181,7 +19190,7 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x16\n" +
 	"\x06pushed\x18\x05 \x01(\bR\x06pushed\x12\x18\n" +
-	"\aprivate\x18\x06 \x01(\bR\aprivate\"\xc5\x0f\n" +
+	"\aprivate\x18\x06 \x01(\bR\aprivate\"\xeb\x0f\n" +
 	"\aDesktop\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.driftdesk.v1.DesktopStateR\x05state\x12\x12\n" +
@@ -19234,7 +19243,8 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\rintended_user\x18\xf2\x01 \x01(\tR\fintendedUser\x12 \n" +
 	"\vuser_lapsed\x18\xf4\x01 \x01(\bR\n" +
 	"userLapsed\x127\n" +
-	"\x17earlier_user_generation\x18\xf7\x01 \x01(\x04R\x15earlierUserGeneration\x12%\n" +
+	"\x17earlier_user_generation\x18\xf7\x01 \x01(\x04R\x15earlierUserGeneration\x12$\n" +
+	"\ruser_returned\x18\xda\x05 \x01(\x04R\fuserReturned\x12%\n" +
 	"\x0eguest_at_fault\x18\xf5\x01 \x01(\bR\fguestAtFault\x126\n" +
 	"\n" +
 	"held_flows\x18\x98\x02 \x03(\v2\x16.driftdesk.v1.HeldFlowR\theldFlows\x124\n" +

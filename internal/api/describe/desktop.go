@@ -103,6 +103,7 @@ func (v View) Describe(p send.Progress) *apiv1.Desktop {
 			d.GuestArgsDigest = guest.ArgsDigest(settings.Args())
 		}
 	}
+	d.UserReturned = v.Returned
 	for _, t := range v.Tokens {
 		t.Generation = v.Generation
 		token := Token(v.User, t, v.restored, v.Name)

@@ -139,6 +139,9 @@ type SetUser struct {
 	// Same means that Generation was taken for a newcomer's, and is the person's who had Earlier.
 	Same bool `cbor:",omitempty"`
 
+	// Back means that the user is the desktop's last, who was removed, whatever their Generation. It counts from Version7.
+	Back bool `cbor:",omitempty"`
+
 	// Vacant refuses a desktop whose memory may hold another user's session.
 	Vacant bool `cbor:",omitempty"`
 }
@@ -160,14 +163,21 @@ func (c SetUser) apply(t *txn) error {
 }
 
 func (t *txn) setUser(d *Desktop, c SetUser) {
+	was, returned := d.Tenant(), d.Returned
+	back := t.Version >= Version7 && c.Back && was.User == c.User
 	if d.User != c.User {
 		t.changeUser(d, c.User)
 		d.Generation = c.Generation
 		t.handOver(d)
-	} else if d.User != "" && !d.Tenant().Is(c.User, c.Generation) {
+	} else if d.User != "" && !was.Is(c.User, c.Generation) && !back {
 		t.forgetUser(d)
 	}
 	t.setTenancy(d, c.Generation, c.Lapsed)
+	if now := d.Tenant(); back || was.Is(now.User, now.Generation) {
+		d.Returned = returned + max(now.Generation, was.Generation)/PerPerson - was.Generation/PerPerson
+	} else {
+		d.Returned = 0
+	}
 	if d.Earlier, d.Intended = c.Earlier, ""; t.Version >= Version5 {
 		d.Presumed = c.Presumed
 	}

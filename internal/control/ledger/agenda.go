@@ -40,6 +40,9 @@ func (t *txn) forgetUser(d *Desktop) {
 	if t.Version >= Version6 {
 		d.Uses, d.Bookings, d.Seat, d.Awaits, d.Passed = nil, nil, Seat{}, false, t.now
 	}
+	if t.Version >= Version7 {
+		d.Commute, d.Hints = Commute{}, nil
+	}
 }
 
 // withoutAgenda takes out what a node of an earlier version would drop.

@@ -93,6 +93,9 @@ func (c Accept) apply(t *txn) error {
 		if t.Version < Version5 {
 			a.History.Halted = ""
 		}
+		if t.Version < Version7 {
+			a.History.Returned = 0
+		}
 		if t.Version < Version6 {
 			a.History.withoutAgenda()
 		}

@@ -91,7 +91,7 @@ func (c StayAwake) guard() guard {
 	return guarding(aspectVigil, aspectUser, aspectPower)
 }
 
-func (SetUser) guard() guard       { return guarding(aspectUser, aspectBookings) } // which it drops
+func (SetUser) guard() guard       { return guarding(aspectUser, aspectBookings, aspectCommute) } // which it drops
 func (SetHardware) guard() guard   { return guarding(aspectHardware) }
 func (Choose) guard() guard        { return guarding(aspectChoice) }
 func (SetPin) guard() guard        { return guarding(aspectPin, aspectUser) }

@@ -71,8 +71,11 @@ func (t *txn) dropPersonal(old, d *Desktop) {
 		had = append(had, old.Tenant(), old.Predecessor)
 	} else if r := old.Recovery; r != nil && d.Recovery == nil {
 		had = append(had, r.Checkpoint.Access.Tenant(), r.Checkpoint.Access.Predecessor)
+		if was := r.Checkpoint.Access; was.User != "" && !was.Tenant().Is(d.User, d.Generation) {
+			t.forgetUser(d)
+		}
 	}
-	if slices.ContainsFunc(d.Spec.Owners(had...), func(owner Tenant) bool { return !t.MergedUsers[d.User].Same(owner, d.Tenant()) }) {
+	if slices.ContainsFunc(d.Spec.Owners(had...), func(owner Tenant) bool { return !d.WasTenant(owner) && !t.MergedUsers[d.User].Same(owner, d.Tenant()) }) {
 		d.Spec.Args = d.Spec.Impersonal()
 	}
 }

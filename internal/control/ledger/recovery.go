@@ -54,6 +54,9 @@ func (t *txn) keptCheckpoint(c Checkpoint) Checkpoint {
 	if t.Version < Version6 {
 		c.Commute.Days, c.Deleted = 0, false
 	}
+	if t.Version < Version7 {
+		c.Access.Returned = 0
+	}
 	return c
 }
 

@@ -35,6 +35,9 @@ type Tenancy struct {
 	// Earlier is the generation that the name had until its user was taken for a newcomer, or else until the desktop was given to it.
 	Earlier uint64 `cbor:",omitempty"`
 
+	// Returned is how many persons of the name before the Tenant were that same one, who was removed and taken back. It needs protocol version 7.
+	Returned uint64 `cbor:",omitempty"`
+
 	// Lapsed means that the desktop has been deleted, or its user removed, and that it has not been given to them since.
 	Lapsed bool `cbor:",omitempty"`
 
@@ -53,6 +56,12 @@ func (a *Access) Tenant() Tenant {
 		return a.Predecessor
 	}
 	return Tenant{a.User, a.Generation}
+}
+
+// WasTenant reports whether someone who has had the desktop is its Tenant.
+func (a *Access) WasTenant(earlier Tenant) bool {
+	now := a.Tenant()
+	return earlier.User == now.User && earlier.Generation/PerPerson <= now.Generation/PerPerson && now.Generation/PerPerson-earlier.Generation/PerPerson <= a.Returned
 }
 
 // KeptElsewhere returns the other sites at which a desktop was last heard to keep a user's name, each with its latest such generation.
@@ -101,6 +110,9 @@ func (t *txn) noteGeneration(user string, generation uint64) {
 // setTenancy tells other sites, if it changes anything.
 func (t *txn) setTenancy(d *Desktop, generation uint64, lapsed bool) {
 	if t.Version >= Version5 && d.User != "" && (d.Generation != generation || d.Lapsed != lapsed) {
+		if generation/PerPerson != d.Generation/PerPerson {
+			d.Returned = 0
+		}
 		d.Generation, d.Lapsed = generation, lapsed
 		t.handOver(d)
 	}
@@ -131,7 +143,7 @@ func (t *txn) syncUser(old, d *Desktop) {
 // tenancy returns what a desktop's becomes, given a handover to the name that it has. One from protocol version 4 has no generation.
 func (h Handover) tenancy(was Tenancy) Tenancy {
 	if h.Generation > was.Generation {
-		was.Generation, was.Earlier = h.Generation, h.Generation
+		was.Generation, was.Earlier, was.Returned = h.Generation, h.Generation, 0
 	}
 	return was
 }

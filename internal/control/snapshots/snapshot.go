@@ -65,7 +65,7 @@ func (s Snapshot) Tenant() ledger.Tenant {
 
 // IsOf reports whether the snapshot is from the time of the desktop's present or last user, and not of another person who had that name.
 func (s Snapshot) IsOf(d *ledger.Desktop) bool {
-	return s.Tenant().Is(d.Tenant().User, d.Tenant().Generation)
+	return d.WasTenant(s.Tenant())
 }
 
 // ShowsTo reports whether the desktop's user, or else an operator, may know of the snapshot.
