@@ -34,10 +34,21 @@ func export(ctx context.Context, api *client.Client, q *apiv1.ExportDiskRequest,
 		}
 		return packed, err
 	})
-	if err == nil && packed != nil {
-		err = packed.Finish()
+	if err != nil || packed == nil {
+		return err
 	}
-	return err
+	if err := packed.Finish(); err != nil || label.Content == "" && label.BackingFile == "" { // so it can be no part of a chain
+		return err
+	}
+	written, err := source.OpenChain(f.Name(), source.Qcow2)
+	if err != nil {
+		return err
+	}
+	defer written.Close()
+	if packed.Label.Digest, err = written.Digest(ctx); err != nil {
+		return err
+	}
+	return packed.WriteHeader()
 }
 
 // labelOn begins the label of an increment that will be at path. It refuses a backing file whose own chain is not whole.

@@ -18,6 +18,9 @@ const (
 type Label struct {
 	Content string `json:"content,omitempty"` // identifies the disk's
 
+	// Digest is a hash of all that the file and those beneath it read as, which nothing else in the header follows. Release 6 wrote none.
+	Digest string `json:"digest,omitempty"`
+
 	// These are set for an increment.
 	BackingFile    string `json:"backingFile,omitempty"` // from the file's own folder
 	BackingContent string `json:"backingContent,omitempty"`

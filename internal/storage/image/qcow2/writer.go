@@ -52,6 +52,7 @@ type Writer struct {
 	bits   uint32             // of a cluster
 	end    int64              // of the clusters in use
 	tables map[int64][]uint64 // L2, by their index in L1
+	header header             // once finished
 }
 
 // NewWriter starts a disk of zeros in a file that must be empty.
@@ -157,11 +158,17 @@ func (w *Writer) Finish() error {
 	if h.RefcountOffset = put(table); err != nil {
 		return err
 	}
-	head := w.Label.head(h)
-	if int64(len(head)) > clusterSize {
+	w.header = h
+	return w.WriteHeader()
+}
+
+// WriteHeader may follow Finish, if the Label has changed since.
+func (w *Writer) WriteHeader() error {
+	head := w.Label.head(w.header)
+	if len(head) > 1<<w.bits {
 		return fmt.Errorf("the name of the backing file is too long for the header: %.40q", w.Label.BackingFile)
 	}
-	_, err = w.file.WriteAt(head, 0)
+	_, err := w.file.WriteAt(head, 0)
 	return err
 }
 

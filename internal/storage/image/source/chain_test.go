@@ -1,10 +1,12 @@
 package source
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -90,6 +92,46 @@ func TestAChainThatIsNotTheExportedOneIsRefused(t *testing.T) {
 		export(t, path, disk, label, 0)
 		_, err := readChain(path)
 		require.ErrorContains(t, err, want)
+	}
+}
+
+// seal gives an export its digest, as the command does.
+func seal(t *testing.T, path string, disk []byte, label written.Label, seed uint64) error {
+	export(t, path, slices.Clone(disk), label, seed)
+	s, err := OpenChain(path, Qcow2)
+	require.NoError(t, err)
+	defer s.Close()
+	label.Digest, err = s.Digest(t.Context())
+	export(t, path, disk, label, seed)
+	return err
+}
+
+func TestAChainIsRefusedOnceAnyOfItsFilesReadsDifferently(t *testing.T) {
+	names := []string{"mon", "tue", "wed"}
+	for _, altered := range names {
+		dir, disk, label := t.TempDir(), make([]byte, 900*page.Size), written.Label{}
+		for i, name := range names {
+			label.Content = name
+			require.NoError(t, seal(t, filepath.Join(dir, name), disk, label, uint64(i)))
+			label = written.Label{BackingFile: name, BackingContent: name}
+		}
+		got, err := readChain(filepath.Join(dir, "wed"))
+		require.NoError(t, err)
+		require.True(t, string(disk) == string(got)) //nolint:testifylint // too long to print
+
+		file, err := os.ReadFile(filepath.Join(dir, altered))
+		require.NoError(t, err)
+		shown := -1
+		for block := range slices.Chunk(disk, page.Size) {
+			if shown < 0 && !page.IsZero(block) {
+				shown = bytes.Index(file, block)
+			}
+		}
+		file[shown]++
+		require.NoError(t, os.WriteFile(filepath.Join(dir, altered), file, 0o600))
+		_, err = readChain(filepath.Join(dir, "wed"))
+		require.ErrorIs(t, err, errAltered, altered)
+		require.ErrorIs(t, seal(t, filepath.Join(dir, "thu"), disk, label, 9), errAltered, altered)
 	}
 }
 

@@ -184,7 +184,7 @@ func (s *Source) Close() (err error) {
 func (s *Source) Extents() iter.Seq2[Extent, error] {
 	return func(yield func(Extent, error) bool) {
 		wanted := true
-		err := s.walk(func(e Extent) bool {
+		err := s.walkChecked(func(e Extent) bool {
 			wanted = yield(e, nil)
 			return wanted
 		})
