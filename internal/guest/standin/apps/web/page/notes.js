@@ -206,10 +206,16 @@ export class Notes {
     return bytes(this.#value) - this.#capacity
   }
 
-  /** @param {import('./splice.js').Splice} splice */
+  /**
+   * Leaves nothing selected that the user has not selected, since their next key would delete it.
+   * @param {import('./splice.js').Splice} splice
+   */
   #replace({ start, end, insert }) {
     if (start === end && !insert) return
-    this.#area.setRangeText(insert, start, end, this.#area.disabled ? 'end' : 'preserve')
+    const area = this.#area, { selectionStart, selectionEnd, selectionDirection } = area
+    const after = selectionStart >= end && selectionStart > start, shift = after ? insert.length - (end - start) : 0
+    area.setRangeText(insert, start, end, 'end')
+    if (!area.disabled && (after || selectionEnd <= start)) area.setSelectionRange(selectionStart + shift, selectionEnd + shift, selectionDirection)
     this.onreplace()
   }
 

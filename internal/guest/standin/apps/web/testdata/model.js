@@ -175,6 +175,27 @@ function aside(tab) {
 
 /** Each story returns pairs of what a tab or its desktop has, and what it should have. */
 export const stories = {
+  'selects nothing that another has written'() {
+    const pairs = []
+    for (const theirs of ['<abcd>', 'a<>d', 'ab<>cd', '<>abcd', 'abcd<>', 'ad']) {
+      for (let from = 0; from <= 4; from++) {
+        for (let to = from; to <= 4; to++) {
+          const home = new Desktop('home'), tab = new Tab(home), other = new Tab(home)
+          other.settle()
+          other.save('abcd')
+          tab.settle()
+          tab.area.setSelectionRange(from, to)
+          other.area.value = ''
+          other.save(theirs)
+          tab.settle()
+          const selected = tab.area.value.slice(tab.area.selectionStart, tab.area.selectionEnd), own = 'abcd'.slice(from, to)
+          pairs.push([`${tab.area.value} ${selected || own}`, `${theirs} ${own}`])
+        }
+      }
+    }
+    return pairs
+  },
+
   'calls its text newer only while it is'() {
     const { tabs: [first, second] } = recovered(), before = view(second)
     first.settle()
