@@ -226,6 +226,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [single-sign-on](single-sign-on.md) | Single sign-on with no central service |
 | [sign-on-by-subject](sign-on-by-subject.md) | Sign-on in which a person is no name, and signing out ends it: a patch that has yet to land |
 | [users-page](users-page.md) | A desktop in a browser, and a way in without UDP |
+| [two-clipboards](two-clipboards.md) | Choosing between the laptop's clipboard and the desktop's, when neither's time is known |
 | [signing-out](signing-out.md) | Why no address holds a key, and where else a browser keeps things |
 | [trying-the-browser](trying-the-browser.md) | Trying the browser, sign-in and `connect` as a new user |
 | [trying-the-page](trying-the-page.md) | The users' page, tried from the manual |

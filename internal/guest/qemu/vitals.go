@@ -66,6 +66,9 @@ func (v *supervisor) checkVitals(now clock.Time) (trouble string) {
 			w.missed.Add(1)
 			w.checks++
 		}
+		if v.users.screen.Unheeded() && v.users.screen.UsedWithin(deadAfter) {
+			v.users.lan.Knock()
+		}
 		v.control.SetWorked(v.qemu.worked())
 		if v.unstarted() && !w.overdue && !v.uefi.working() { // it takes minutes to rewrite a full store
 			w.overdue = hadTimeToStart(time.Duration(w.checks)*checkEvery, threadsOf(v.qemu.cmd.Process.Pid))

@@ -15,7 +15,7 @@ import (
 )
 
 // The kinds of message of SPICE's agent.
-const agentClipboard, agentCapabilities, agentGrab, agentRequest = 4, 6, 7, 8
+const agentClipboard, agentCapabilities, agentGrab, agentRequest, agentRelease = 4, 6, 7, 8, 9
 
 func TestTheClipboardWorksBothWaysAcrossMoves(t *testing.T) {
 	const clientCut, serverCut, utf8 = 6, 3, 1

@@ -46,9 +46,9 @@ func startTrustingChromium(t *testing.T) context.Context {
 // A signIn is what a user is sent: a file, or the link and the code in it.
 type signIn struct{ file, link, code string }
 
-func (w *world) newSignIn(user string) signIn {
+func (w *world) newSignIn(user string, flags ...string) signIn {
 	path := filepath.Join(w.t.TempDir(), "client.toml")
-	w.must("token", "issue", user, "--out", path)
+	w.must(append([]string{"token", "issue", user, "--out", path}, flags...)...)
 	settings, err := config.LoadClient(path)
 	require.NoError(w.t, err)
 	return signIn{path, regexp.MustCompile(`https://[^'"]+`).FindString(string(w.read(path))), settings.Token}

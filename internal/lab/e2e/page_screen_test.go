@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -60,21 +62,57 @@ func TestThePageSizesTheScreenAndSharesTheClipboard(t *testing.T) {
 	agent.says(agentClipboard, agentWords(1)+"out <語>")
 	b.yields("JSON.stringify(written)", `["out <語>"]`)
 
-	// The page is told of a text that is too long as of an empty one, and leaves this machine's clipboard as it is.
+	// The page is told of a text that is too long as of an empty one, and empties this machine's clipboard, whose text would pass for a later one.
 	const long = 200 << 10
 	evaluate[bool](t, b, "(window.news = [], new MutationObserver(() => news.push(document.getElementById('news').textContent)).observe(document.getElementById('news'), { childList: true }), true)")
 	agent.says(agentGrab, agentWords(1))
 	agent.saysMuch(agentClipboard, agentWords(1), long)
 	b.yields("news.some(text => text.startsWith('Only up to 96 KB'))", "true")
-	b.yields("JSON.stringify(written)", `["out <語>"]`)
+	b.yields("JSON.stringify(written)", `["out <語>",""]`)
+
+	// A paste that comes before the news of a cut leaves that alone. The new size follows it, and so shows that it has been dealt with.
+	const paste = `(clipboardData => {
+		const canvas = document.querySelector('#screen canvas')
+		clipboardData.setData('text/plain', %q)
+		canvas.dispatchEvent(new KeyboardEvent('keydown', { key: 'v', code: 'KeyV', ctrlKey: true }))
+		return keys.dispatchEvent(new ClipboardEvent('paste', { clipboardData }))
+	})(new DataTransfer())`
+	agent.says(agentGrab, agentWords(1))
+	evaluate[bool](t, b, paste, "older")
+	b.do(chromedp.EmulateViewport(1000, 600))
+	agent.hears(agentWords(560, 992))
+	agent.says(agentClipboard, agentWords(1)+"cut")
+	b.yields("written.at(-1)", "cut")
+	agent.says(agentRelease, "")
+	b.yields("written.at(-1)", "")
+	evaluate[bool](t, b, paste, "later")
+	agent.hears(agentWords(1, agentGrab))
+	agent.says(agentRequest, agentWords(1))
+	agent.hears("later")
+	agent.says(agentClipboard, agentWords(0))
 
 	b.push("[data-do=clipboard]")
 	b.fill("clipboard", "in 語")
 	b.screenshot("clipboard")
 	b.push("#clipboard-dialog .primary")
-	agent.hears(agentWords(1, agentGrab))
+	b.yields("written.at(-1)", "in 語")
+	b.do(chromedp.EmulateViewport(1000, 640))
+	agent.hears(agentWords(600, 992))
 	agent.says(agentRequest, agentWords(1))
 	agent.hears("in 語")
+
+	b.yields(`(canvas => {
+		let up
+		canvas.addEventListener('keyup', event => { up = event.code }, { once: true })
+		canvas.dispatchEvent(new KeyboardEvent('keydown', { key: 'Dead', code: 'Equal' }))
+		return up
+	})(document.querySelector('#screen canvas'))`, "Equal")
+	b.yields("(more.focus(), more.click(), menu.matches(':popover-open'))", "true")
+	b.do(chromedp.KeyEvent(kb.Escape))
+	b.yields("document.activeElement.tagName", "CANVAS")
+
+	b.push("#visit [data-do=signOut]")
+	agent.hears(agentWords(1, agentRelease)) // long before a silent viewer would be given up
 }
 
 func TestThePageSaysWhyADesktopIsStillAndRestartsIt(t *testing.T) {
@@ -99,6 +137,14 @@ func TestThePageSaysWhyADesktopIsStillAndRestartsIt(t *testing.T) {
 	b.reads("notice", "^Shut down at")
 	b.screenshot("off")
 	b.push("#start")
+	b.reads("status", "^At north")
+
+	b.push("#visit header a")
+	for _, crashed := range g.qemusOn(g.host()) {
+		require.NoError(t, syscall.Kill(crashed.pid, syscall.SIGKILL))
+	}
+	b.reads("desktops", `Running at north(?s:.*)A fault restarted it on`)
+	b.push("#desktops a")
 	b.reads("status", "^At north")
 
 	g.must("token", "revoke", "ann")

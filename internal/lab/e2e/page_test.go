@@ -93,3 +93,36 @@ func TestThePageSignsInOnlyWhomItShould(t *testing.T) {
 		w.openTab(browser, other.URL+path).shows("result", "error")
 	}
 }
+
+func TestThePageSendsNoOrderThatWasCancelledWhileItWaited(t *testing.T) {
+	takeTurn(t)
+	w := emptyWorld(t)
+	w.raise(withPage(t))
+	w.importBase(north)
+	w.give("ann", "anns", north)
+	b := w.signedIn(startTrustingChromium(t), w.newSignIn("ann", "--for", "30m"))
+	b.reads("desktops", "Running at north")
+	evaluate[bool](t, b, `(post => { // the page's requests wait, as for a network that is down
+		window.asked = [], window.online = new Promise(resolve => { window.reconnect = resolve })
+		Worker.prototype.postMessage = function (...request) {
+			asked.push(request[0].method)
+			online.then(() => post.apply(this, request))
+		}
+		return true
+	})(Worker.prototype.postMessage)`)
+	for _, order := range []string{"restart", "book"} {
+		b.push("#desktops ." + order)
+		b.push("#" + order + "-dialog .primary")
+		b.push("#" + order + "-dialog [type=reset]")
+	}
+	b.yields("(reconnect(), true)", "true")
+
+	b.push("#desktops .book")
+	b.yields("(place.value = 'south', place.dispatchEvent(new Event('change')), day.selectedIndex = 5, day.dispatchEvent(new Event('change')), place.value)", "south")
+	b.push("#book-dialog .primary")
+	b.reads("desktops", ": at south")
+	b.yields("asked.filter(method => method !== 'GetDesktop')", "Book")
+
+	b.push("#desktops a")
+	b.reads("ending", "^Your sign-in ends on")
+}

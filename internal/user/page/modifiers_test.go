@@ -11,11 +11,18 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestAModifierWhoseReleaseThePageMissedIsReleasedBeforeTheNextKeyOrClick(t *testing.T) {
-	module, err := os.ReadFile("static/modifiers.js")
+// runScript runs a script that follows one of the page's modules.
+func runScript(t *testing.T, file, script string) {
+	module, err := os.ReadFile("static/" + file)
 	require.NoError(t, err)
 	cmd := exec.CommandContext(t.Context(), "node", "--input-type=module")
-	cmd.Stdin = strings.NewReader(string(module) + `
+	cmd.Stdin = strings.NewReader(string(module) + script)
+	said, err := cmd.CombinedOutput()
+	require.NoError(t, err, "%s", said)
+}
+
+func TestAModifierWhoseReleaseThePageMissedIsReleasedBeforeTheNextKeyOrClick(t *testing.T) {
+	runScript(t, "modifiers.js", `
 		import { equal } from 'node:assert'
 		const press = (key, code, ...held) => released({ key, code, getModifierState: state => held.includes(state) }).map(k => k.code).join()
 
@@ -30,6 +37,4 @@ func TestAModifierWhoseReleaseThePageMissedIsReleasedBeforeTheNextKeyOrClick(t *
 		press('AltGraph', 'AltRight', 'AltGraph')
 		equal(press('@', 'KeyQ', 'AltGraph'), '', 'AltGr, as Windows sends it')
 	`)
-	said, err := cmd.CombinedOutput()
-	require.NoError(t, err, "%s", said)
 }

@@ -3,6 +3,7 @@ package page
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"net"
 	"strconv"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/user/follow"
+	"github.com/driftdesk/driftdesk/internal/user/gateway"
 )
 
 // reopenAfter spaces the connections to a screen that keeps hanging up.
@@ -23,6 +25,7 @@ const lullAfter = 2 * time.Second
 var kinds = map[follow.Kind]string{
 	follow.Located: "located", follow.Measured: "measured", follow.Requested: "requested", follow.Watched: "watched",
 	follow.Refused: "refused", follow.Silent: "silent", follow.Answering: "answering", follow.Rebooted: "rebooted", follow.Routed: "routed",
+	follow.Expiring: "expiring",
 }
 
 // visit has a desktop follow the user, and gives the page its screen, anew after each reboot. It returns nil once the page has left.
@@ -69,7 +72,7 @@ func tellOfLulls(ctx context.Context, page *port, session *follow.Session) {
 
 func tell(page *port, e follow.Event) {
 	if kind, shown := kinds[e.Kind]; shown {
-		page.post(message{"kind": kind, "site": string(e.Site), "gateway": string(e.Gateway), "ms": e.RoundTrip.Milliseconds(), "text": e.Operators})
+		page.post(message{"kind": kind, "site": string(e.Site), "gateway": string(e.Gateway), "ms": e.RoundTrip.Milliseconds(), "text": e.Operators, "expires": e.Expires.UnixMilli()})
 	}
 }
 
@@ -85,7 +88,9 @@ func show(ctx context.Context, page *port, screen net.Conn) {
 		viewer.copyTo(ctx, screen)
 		screen.Close()
 	}()
-	_, _ = io.Copy(viewer, screen) // the Session tells of what matters
+	if _, err := io.Copy(viewer, screen); errors.Is(err, gateway.ErrForgotten) { // the Session tells of any other cause
+		page.post(message{"kind": "forgotten"})
+	}
 }
 
 // A trail leaves it to the page to remember sessions, and to know which of its tabs have closed.

@@ -26,6 +26,7 @@ type knocks struct {
 	first, last time.Time // zero if there is none
 	asked       time.Time // for its address
 	spoken      bool      // by the guest, ever, at this node
+	typed       bool      // a user's keys have gone unread too
 
 	tried map[attempt]time.Time
 }
@@ -51,6 +52,13 @@ func (k *knocks) note(ip header.IPv4, now time.Time) {
 	}
 }
 
+// Knock asks a guest that reads no keys whether it lives, until it answers. One that has never had a network is left alone.
+func (l *LAN) Knock() {
+	if k := &l.knocks; k.spoken {
+		k.first, k.typed = cmp.Or(k.first, time.Now()), true
+	}
+}
+
 // Ignored returns for how long the guest has left a client that is still there without a sign of life, as when it is asleep.
 func (l *LAN) Ignored() time.Duration {
 	if l.knocks.first.IsZero() {
@@ -65,7 +73,7 @@ func (l *LAN) HasSpoken() bool { return l.knocks.spoken }
 func (l *LAN) followKnocks(now time.Time) {
 	switch k := &l.knocks; {
 	case k.first.IsZero():
-	case now.Sub(k.last) > givenUpAfter || l.cfg.State.clients == [maxClients]client{}:
+	case !k.typed && (now.Sub(k.last) > givenUpAfter || l.cfg.State.clients == [maxClients]client{}):
 		k.first = time.Time{}
 	case now.Sub(k.asked) >= arpEvery && len(l.waiting) == 0:
 		k.asked = now

@@ -46,4 +46,12 @@ func TestAGuestIgnoresAClientOnlyUntilItSendsAnything(t *testing.T) {
 	l.Serve(c)
 	l.Step()
 	require.Zero(t, l.Ignored(), "nobody is waiting")
+
+	l.Knock()
+	l.Step()
+	require.Positive(t, l.Ignored(), "but for a user at its screen")
+	_, err = l.Card.Theirs.Write(l.wrap(header.ARPProtocolNumber, arp(header.ARPReply, nil, nil, nil)))
+	require.NoError(t, err)
+	l.Step()
+	require.Zero(t, l.Ignored())
 }

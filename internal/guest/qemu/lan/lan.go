@@ -137,7 +137,7 @@ func (l *LAN) listen(most int) (more bool) {
 		if !ok {
 			return false
 		}
-		l.knocks.first, l.knocks.spoken = time.Time{}, true
+		l.knocks.first, l.knocks.spoken, l.knocks.typed = time.Time{}, true, false
 		if l.cfg.Withhold == nil || !l.cfg.Withhold(frame, l.switchFrame) {
 			l.switchFrame(frame)
 		}

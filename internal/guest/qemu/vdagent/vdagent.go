@@ -23,6 +23,7 @@ const (
 	capabilities = 6 // whether the other side's are wanted, and their bits
 	grab         = 7 // the formats in which the sender has something
 	request      = 8 // a format
+	release      = 9 // none; the sender's clipboard is empty
 )
 
 // The capabilities and the formats.
@@ -50,8 +51,9 @@ type State struct {
 	size     [2]uint32 // that the screen should have, or zero
 	height   uint32    // that the screen has at least, as that is asked for
 	sizeDue  bool
-	grabDue  bool
+	grabDue  bool // or if the clipboard is nobody's, a release
 	source   source
+	textless bool   // the guest has copied something else
 	asked    uint32 // the guest's requests that have no answer yet
 	awaited  uint32 // likewise the host's
 	copies   uint64
@@ -104,6 +106,9 @@ func (a *Agent) Step(now time.Time) {
 	a.port.listen(now, a.hear)
 	switch {
 	case s.guestCan == 0 || len(s.port.outgoing.Bytes()) > 0: // so nothing piles up for an agent that has gone
+	case s.grabDue && s.source == nobody:
+		a.port.queue(release, nil)
+		s.grabDue = false
 	case s.grabDue:
 		a.port.queue(grab, words(textFormat))
 		a.ask() // which is refused, but only once the grab has taken effect
@@ -141,24 +146,34 @@ func (a *Agent) hear(kind uint32, body []byte) {
 			a.port.queue(capabilities, words(0, setsMonitors|replies|copiesOnDemand))
 			s.asked, s.awaited, s.sizeDue, s.grabDue = 0, 0, s.size[0] != 0, s.source >= promised
 			s.height = LeastHeight
+			a.released() // with the session before
 		}
 	case kind == grab:
 		s.source, s.grabDue = guests, false
 		s.text.Reset()
-		for format := range slices.Chunk(body, 4) {
-			if bytes.Equal(format, words(textFormat)) {
-				a.ask()
-				break
-			}
+		s.textless = !slices.ContainsFunc(slices.Collect(slices.Chunk(body, 4)), func(format []byte) bool { return bytes.Equal(format, words(textFormat)) })
+		if s.textless {
+			s.copies++
+		} else {
+			a.ask()
 		}
+	case kind == release:
+		a.released()
 	case kind == request:
 		s.asked++
 	case kind == clipboard && s.awaited > 0:
 		s.awaited--
-		if text, isText := bytes.CutPrefix(body, words(textFormat)); s.source == guests && (isText || body == nil) {
+		if text, isText := bytes.CutPrefix(body, words(textFormat)); s.source == guests && !s.textless && (isText || body == nil) {
 			a.keep(text)
 			s.copies++
 		}
+	}
+}
+
+func (a *Agent) released() {
+	if s := a.state; s.source == guests {
+		s.source, s.copies = nobody, s.copies+1
+		s.text.Reset()
 	}
 }
 
@@ -174,6 +189,17 @@ func (a *Agent) Offer(now time.Time) {
 	a.state.source, a.state.grabDue, a.grabbed = promised, true, now
 	a.state.text.Reset()
 }
+
+// Withdraw takes back the latest Offer and its text, unless the guest has copied something since.
+func (a *Agent) Withdraw() {
+	if a.Offered() {
+		a.state.source, a.state.grabDue = nobody, true
+		a.state.text.Reset()
+	}
+}
+
+// Offered reports whether the clipboard is a user's.
+func (a *Agent) Offered() bool { return a.state.source >= promised }
 
 // Offering reports whether a paste in the guest might still get what came before the Offer.
 func (a *Agent) Offering(now time.Time) bool {
@@ -192,11 +218,35 @@ func (a *Agent) Provide(text []byte) {
 	}
 }
 
-// Copied returns what the guest has copied, which is empty if that is too long, and a number that is higher for each copy.
-// That is zero while the clipboard is not the guest's.
+// Content is what the guest has on its clipboard.
+type Content uint8
+
+// The kinds of Content.
+const (
+	Nothing Content = iota
+	Text
+	Other // such as a picture
+)
+
+// Copied returns the text that the guest has copied, which is empty if that is too long, and a number that is higher for each copy or release.
+// That is zero while the clipboard is a user's, or the text has yet to come.
 func (a *Agent) Copied() (text []byte, serial uint64) {
-	if a.state.source != guests || a.state.awaited > 0 {
+	if a.Offered() || a.Copying() {
 		return nil, 0
 	}
 	return a.state.text.Bytes(), a.state.copies
+}
+
+// Copying reports whether the guest has copied a text that has yet to come.
+func (a *Agent) Copying() bool { return a.Content() == Text && a.state.awaited > 0 }
+
+// Content says what the guest has copied.
+func (a *Agent) Content() Content {
+	switch {
+	case a.state.source != guests:
+		return Nothing
+	case a.state.textless:
+		return Other
+	}
+	return Text
 }

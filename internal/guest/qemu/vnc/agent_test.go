@@ -15,7 +15,7 @@ import (
 )
 
 // The agent's kinds of message.
-const agentClipboard, agentCapabilities, agentGrab, agentRequest = 4, 6, 7, 8
+const agentClipboard, agentCapabilities, agentGrab, agentRequest, agentRelease = 4, 6, 7, 8, 9
 
 // An agentRig has a guest with an agent.
 type agentRig struct {
@@ -155,4 +155,69 @@ func FuzzCutText(f *testing.F) {
 		r.send([4]byte{cutText}, int32(-len(body)), body)
 		require.Equal(t, r.server.picture(r.format), r.look(func(int) {}))
 	})
+}
+
+func TestAViewersTextGoesWhenItIsWithdrawnOrItsViewerHasLeft(t *testing.T) {
+	for name, end := range map[string]func(*agentRig){
+		"withdrawn": func(r *agentRig) { r.sendCut(notice(vdagent.Nothing)) },
+		"emptied":   func(r *agentRig) { r.send([4]byte{cutText}, uint32(0)) },
+		"left": func(r *agentRig) {
+			r.relay.typeahead.struck = time.Now().Add(time.Hour)
+			r.relay.Sweep()
+			r.relay.Sweep()
+			require.True(t, r.relay.Agent.Offered(), "its last paste may still need the text")
+			r.relay.withdrawAt = time.Now().Add(-time.Second)
+			r.relay.Sweep()
+		},
+	} {
+		r := newAgentRig(t)
+		r.send([4]byte{cutText}, uint32(6), []byte("secret"))
+		r.guestHears(little(agentGrab, 0, 0, 4))
+		end(r)
+		r.guestHears(little(agentRelease, 0, 0, 0))
+		r.guestSays(agentCapabilities, little(1, 1<<5))
+		r.guestSays(agentRequest, little(1))
+		r.guestHears(little(agentClipboard, 0, 0, 4, 0))
+		require.NotContains(t, string(r.told), "secret", name)
+	}
+}
+
+func TestTheGuestsTextGoesWhenItIsReleasedOrItsAgentStartsAgain(t *testing.T) {
+	for kind, body := range map[uint32][]byte{agentRelease: nil, agentCapabilities: little(1, 1<<5)} {
+		r := newAgentRig(t, extendedClipboard)
+		r.guestSays(agentGrab, little(1))
+		r.guestSays(agentClipboard, append(little(1), "secret"...))
+		r.expect(ourCaps, notice(vdagent.Text))
+		r.guestSays(kind, body)
+		r.sendCut(extendedCut(clipboardRequest, nil))
+		r.expect(notice(vdagent.Nothing))
+		r.guestSays(agentGrab, little(2))
+		r.expect(notice(vdagent.Other))
+		text, _ := r.relay.Agent.Copied()
+		require.Empty(t, text)
+	}
+}
+
+func TestAnOfferThatComesWithAPasteYieldsToACopyThatItsViewerHasMissed(t *testing.T) {
+	offer := extendedCut(clipboardNotify|afterCopyKey, nil)
+	for _, format := range []uint32{1, 2} {
+		r := newAgentRig(t, extendedClipboard)
+		r.expect(ourCaps)
+		for _, f := range r.relay.feeds {
+			f.yielding = time.Now().Add(time.Hour) // so that no delay of the test passes for one of the guest
+		}
+		r.sendCut(offer)
+		r.send(keyAt(0x2f, true))
+		r.turn()
+		require.Len(t, r.input, len(offer)+12, "the paste waits behind the offer")
+		r.guestSays(agentGrab, little(format))
+		r.until(func() bool { return len(r.input) == 0 })
+		require.False(t, r.relay.Agent.Offered())
+
+		r.guestSays(agentClipboard, append(little(1), "cut"...))
+		r.expect(notice(r.relay.Agent.Content()))
+		r.send([4]byte{cutText}, int32(-4), clipboardRequest)
+		r.sendCut(extendedCut(clipboardNotify|afterClick, nil))
+		r.until(r.relay.Agent.Offered)
+	}
 }

@@ -14,12 +14,20 @@ import (
 // A cut text is in Latin-1. With a negative length it is the Extended Clipboard's, and starts with a word of these.
 const (
 	plainText uint32 = 1
+	bitmap    uint32 = 1 << 3 // stands for all that is not text, none of which crosses
+
+	// The users' page offers a text only as it is pasted, when the guest may have copied something later of which the page has yet to hear.
+	// Such a notice yields to that copy. These bits are spare, and so an earlier release takes it for a plain one.
+	afterClick, afterCopyKey uint32 = 1 << 22, 1 << 23
 
 	clipboardCaps    uint32 = 1 << 24 // with the actions that its sender takes
 	clipboardRequest uint32 = 1 << 25
 	clipboardNotify  uint32 = 1 << 27
 	clipboardProvide uint32 = 1 << 28 // and a zlib stream: a length, and UTF-8 with CRLF and a NUL
 )
+
+// How long the guest has to tell of a copy: one that a click may have made, and one that a key is likely to have. Likewise to ask for a text that it pastes.
+const clickCopiesWithin, keyCopiesWithin, pastesWithin = 300 * time.Millisecond, 2 * time.Second, 2 * time.Second
 
 // Transfers are the cut texts that are under way, one in each direction. They move with the guest, since one may take many turns.
 // A viewer is named by its state's Feed.
@@ -42,6 +50,34 @@ type sharer struct {
 	requested bool // the text that it has offered
 	wantsText bool
 	notified  uint64 // of that copy
+	knows     uint64 // the latest whose notice it has answered
+
+	yielding time.Time // since when its offer has waited for the guest
+}
+
+// waitsForCopy holds back a cut text, and so all that follows it, while that is an offer which may yet have to yield.
+func (v *viewer) waitsForCopy(input []byte) bool {
+	if v.relay.Agent == nil || int32(be.Uint32(input[4:])) != -4 {
+		return false
+	} else if len(input) < 12 {
+		return !v.conn.Ended()
+	}
+	f, patience := v.feed(), map[uint32]time.Duration{afterClick: clickCopiesWithin, afterCopyKey: keyCopiesWithin}[be.Uint32(input[8:])&(afterClick|afterCopyKey)]
+	if f.yielding.IsZero() {
+		f.yielding = time.Now()
+	}
+	if time.Since(f.yielding) < patience && !v.missesCopy() {
+		return true
+	}
+	f.yielding = time.Time{}
+	return false
+}
+
+// missesCopy reports whether the guest has a copy that the viewer has not shown that it knows of.
+func (v *viewer) missesCopy() bool {
+	agent := v.relay.Agent
+	_, serial := agent.Copied()
+	return agent.Copying() || agent.Content() != vdagent.Nothing && serial > v.feed().knows
 }
 
 // beginCut takes the head of a viewer's cut text. The latest to begin takes the place of any other.
@@ -51,6 +87,9 @@ func (v *viewer) beginCut(head []byte) {
 		t := v.relay.Transfers
 		t.sender, t.extended = v.Feed, length < 0
 		t.incoming.Reset()
+		if length == 0 {
+			v.withdraw()
+		}
 	}
 }
 
@@ -74,24 +113,31 @@ func (v *viewer) continueCut(input []byte) (length int) {
 		text, _ := charmap.ISO8859_1.NewDecoder().Bytes(body) // every byte is a character
 		v.offer()
 		agent.Provide(text)
-	case len(body) >= 4 && be.Uint32(body)&plainText != 0:
-		v.hearExtended(be.Uint32(body)&0xff000000, body[4:])
+	case len(body) >= 4:
+		v.hearExtended(be.Uint32(body), body[4:])
 	}
 	t.sender = 0
 	t.incoming.Reset()
 	return length
 }
 
-func (v *viewer) hearExtended(action uint32, rest []byte) {
-	switch action {
-	case clipboardNotify:
+func (v *viewer) hearExtended(flags uint32, rest []byte) {
+	f, text := v.feed(), flags&plainText != 0
+	switch action := flags & 0xff000000; {
+	case action == clipboardNotify && !text:
+		v.withdraw()
+	case action == clipboardNotify && (flags&(afterClick|afterCopyKey) == 0 || !v.missesCopy()):
 		v.offer()
-	case clipboardRequest:
-		v.feed().wantsText = true
-	case clipboardProvide:
-		if v.relay.Transfers.offerer == v.Feed {
-			v.relay.Agent.Provide(unpack(rest))
-		}
+	case action == clipboardRequest:
+		f.knows, f.wantsText = f.notified, f.wantsText || text
+	case action == clipboardProvide && text && v.relay.Transfers.offerer == v.Feed:
+		v.relay.Agent.Provide(unpack(rest))
+	}
+}
+
+func (v *viewer) withdraw() {
+	if v.relay.Transfers.offerer == v.Feed {
+		v.relay.Agent.Withdraw()
 	}
 }
 
@@ -118,8 +164,12 @@ func (v *viewer) share(f *feed) bool {
 		f.greeted = v.write(extendedCut(clipboardCaps|clipboardRequest|clipboardNotify|clipboardProvide, make([]byte, 4)))
 	case agent.Wants() && t.offerer == v.Feed && !f.requested:
 		f.requested = v.write(extendedCut(clipboardRequest, nil))
-	case serial > f.notified && (!extended || v.write(extendedCut(clipboardNotify, nil))):
-		f.notified, f.wantsText = serial, f.wantsText || !extended
+	case serial > f.notified && (!extended || v.write(notice(agent.Content()))):
+		if f.notified, f.wantsText = serial, f.wantsText || !extended; agent.Content() != vdagent.Text {
+			f.wantsText, t.told = false, serial
+		}
+	case f.wantsText && serial != 0 && agent.Content() != vdagent.Text: // the request crossed that notice
+		f.wantsText = false
 	case f.wantsText && serial != 0 && t.receiver == 0:
 		if f.wantsText, t.told = false, serial; t.outgoing.Append(cut(text, extended)) {
 			t.receiver, t.sent = v.Feed, 0
@@ -146,7 +196,7 @@ func (t *Transfers) endOutgoing() {
 	t.outgoing.Reset()
 }
 
-// abandonCuts ends those of viewers that have gone.
+// abandonCuts ends those of viewers that have gone, and takes their texts back, though not from a paste that was one's last act.
 func (r *Relay) abandonCuts() {
 	if r.Agent == nil {
 		return
@@ -154,9 +204,24 @@ func (r *Relay) abandonCuts() {
 	if t := r.Transfers; t.receiver != 0 && r.feeds[t.receiver] == nil {
 		t.endOutgoing()
 	}
-	if r.Agent.Wants() && r.feeds[r.Transfers.offerer] == nil {
-		r.Agent.Provide(nil)
+	if t := r.Transfers; t.sender != 0 && r.feeds[t.sender] == nil {
+		t.sender = 0
+		t.incoming.Reset()
 	}
+	if !r.Agent.Offered() || r.feeds[r.Transfers.offerer] != nil {
+		r.withdrawAt = time.Time{}
+		return
+	}
+	if r.withdrawAt.IsZero() {
+		r.withdrawAt = r.typeahead.struck.Add(pastesWithin)
+	}
+	if r.Agent.Wants() || time.Now().After(r.withdrawAt) {
+		r.Agent.Withdraw()
+	}
+}
+
+func notice(content vdagent.Content) []byte {
+	return encode([4]byte{serverCutText}, int32(-4), clipboardNotify|map[vdagent.Content]uint32{vdagent.Text: plainText, vdagent.Other: bitmap}[content])
 }
 
 func extendedCut(action uint32, rest []byte) []byte {

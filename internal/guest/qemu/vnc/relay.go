@@ -52,6 +52,8 @@ type Relay struct {
 	cold      coldGuest
 	tapsUntil time.Time
 
+	withdrawAt time.Time // the text of a viewer that has gone
+
 	// leaving are the feeds that no viewer needs. Each stays open until the server has read it, since QEMU drops what is unread at a hang-up.
 	// A hang-up also lifts every viewer's keys, so no other feed is sent any until the server has hung up too.
 	leaving []*feed
@@ -137,7 +139,7 @@ func (r *Relay) connect(s *state) (*feed, error) {
 		}
 		f, s.Feed = newFeed(conn, s), cmp.Or(s.Feed, rand.Uint64()|1)
 		if r.feeds[s.Feed] = f; r.Agent != nil {
-			f.notified = r.Transfers.told
+			f.notified, f.knows = r.Transfers.told, r.Transfers.told
 		}
 	}
 	if f.pressedAt != r.left && len(r.leaving) == 0 { // the server is new, or has lifted the keys

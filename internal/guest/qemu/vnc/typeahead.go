@@ -40,6 +40,13 @@ func (t *typeahead) add() {
 // UsedWithin reports whether the guest has lately been sent a stroke.
 func (r *Relay) UsedWithin(d time.Duration) bool { return time.Since(r.typeahead.struck) < d }
 
+// Unheeded reports whether the guest is taken to ignore its keyboard or its tablet.
+func (r *Relay) Unheeded() bool {
+	r.typeahead.mu.Lock()
+	defer r.typeahead.mu.Unlock()
+	return r.typeahead.unheeded >= ignoredAfter
+}
+
 // KeyboardQuery returns nil unless the relay needs to know whether the keyboard and the tablet are empty. The caller may then look,
 // and give the answer from any goroutine, before it makes another look.
 func (r *Relay) KeyboardQuery() (answer func(empty bool)) {

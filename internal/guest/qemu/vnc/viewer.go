@@ -202,6 +202,9 @@ func (v *viewer) obey(input []byte) (length int, err error) {
 	case setPixelFormat, setEncodings:
 		return length, v.configure(message)
 	case cutText:
+		if v.waitsForCopy(input) {
+			return 0, nil
+		}
 		v.beginCut(message)
 	case setDesktopSize:
 		v.resize(message)

@@ -30,7 +30,7 @@ type datagrams struct {
 
 	mu       sync.Mutex // guards the rest
 	backlog  []byte
-	flushing bool
+	flushing chan struct{} // nil, or closed once the backlog is empty
 }
 
 // Read takes nothing of a datagram until it has all, so a deadline may pass at any time.
@@ -59,18 +59,31 @@ func (d *datagrams) Write(p []byte) (int, error) {
 	if len(d.backlog) < maxBacklog {
 		d.backlog = append(binary.BigEndian.AppendUint16(d.backlog, uint16(len(p))), p...)
 	}
-	if !d.flushing {
-		d.flushing = true
-		go d.flush()
+	if d.flushing == nil {
+		d.flushing = make(chan struct{})
+		go d.flush(d.flushing)
 	}
 	return len(p), nil
 }
 
-func (d *datagrams) flush() {
+func (d *datagrams) Close() error {
+	d.mu.Lock()
+	flushing := d.flushing
+	d.mu.Unlock()
+	if flushing != nil {
+		linger(flushing)
+	}
+	return d.Conn.Close()
+}
+
+func (d *datagrams) flush(done chan<- struct{}) {
+	defer close(done)
 	for {
 		d.mu.Lock()
 		batch := d.backlog
-		d.backlog, d.flushing = nil, batch != nil
+		if d.backlog = nil; batch == nil {
+			d.flushing = nil
+		}
 		d.mu.Unlock()
 		if batch == nil {
 			return

@@ -2,6 +2,7 @@ package websock
 
 import (
 	"bytes"
+	"io"
 	"net"
 	"os"
 	"testing"
@@ -51,6 +52,20 @@ func TestAPeerThatReadsNothingCostsWholeDatagramsAndNoWait(t *testing.T) {
 			total += n
 		}
 		require.InDelta(t, 1.5*maxBacklog, total, 0.51*maxBacklog)
+	})
+}
+
+func TestADatagramThatIsWrittenJustBeforeCloseArrives(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		from := Datagrams(near)
+		_, err := from.Write([]byte("farewell"))
+		require.NoError(t, err)
+		go from.Close()
+		synctest.Wait()
+		got, err := io.ReadAll(far)
+		require.NoError(t, err)
+		require.Equal(t, "\x00\x08farewell", string(got))
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"time"
 
 	"github.com/coder/websocket"
 )
@@ -27,22 +28,36 @@ func Stream(socket *websocket.Conn) net.Conn {
 	ctx, cancel := context.WithCancel(context.Background())
 	remote := websocket.NetConn(ctx, socket, websocket.MessageBinary)
 	near, far := net.Pipe()
-	pump := func(to io.Writer, from io.Reader) {
-		_, _ = io.CopyBuffer(to, from, make([]byte, piece)) // whatever the cause, the stream is over
+	sent := make(chan struct{})
+	go func() {
+		_, _ = io.CopyBuffer(far, remote, make([]byte, piece)) // whatever the cause, the stream is over
 		far.Close()
-		_ = socket.CloseNow() // the other pump may have done so
-	}
-	go pump(far, remote)
-	go pump(remote, far)
-	return stream{near, cancel}
+	}()
+	go func() {
+		_, _ = io.CopyBuffer(remote, far, make([]byte, piece)) // likewise
+		far.Close()
+		close(sent)
+		_ = socket.CloseNow() // the peer may have done so
+	}()
+	return stream{near, sent, cancel}
 }
 
 type stream struct {
 	net.Conn
-	interrupt context.CancelFunc // both pumps
+	sent      <-chan struct{}
+	interrupt context.CancelFunc // both copies
 }
 
 func (s stream) Close() error {
-	s.interrupt()
+	defer s.interrupt()
+	defer linger(s.sent)
 	return s.Conn.Close()
+}
+
+// linger gives what was written last, which may be a farewell, a moment to reach the socket.
+func linger(sent <-chan struct{}) {
+	select {
+	case <-sent:
+	case <-time.After(100 * time.Millisecond):
+	}
 }

@@ -25,7 +25,7 @@ async function leave() {
   vault.shut()
   session.abort()
   showView('signed-out')
-  for (const shown of ['#screen', '#desktops']) find(shown).replaceChildren()
+  find('#desktops').replaceChildren()
   history.replaceState(null, '', '/')
   await stop()
   while (!await reachable()) await sleep(2)

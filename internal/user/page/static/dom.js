@@ -33,12 +33,28 @@ export const sleep = seconds => new Promise(resolve => setTimeout(resolve, 1000 
 
 /**
  * Shows a dialog until it is cancelled, or its action has succeeded.
- * @param {string} selector @param {() => Promise<unknown>} act
- * @returns {Promise<boolean>} whether it has
+ * An action calls commit just before the step that cannot be taken back, which throws if the dialog has been cancelled by then.
+ * @param {string} selector @param {(commit: () => void) => Promise<unknown>} act
+ * @returns {Promise<boolean>} whether it has succeeded
  */
 export function confirmed(selector, act) {
-  const dialog = /** @type {HTMLDialogElement} */ (find(selector)), form = find('form', dialog)
-  say('.trouble', '', form)
+  const dialog = /** @type {HTMLDialogElement} */ (find(selector)), form = find('form', dialog), cancel = find('[type=reset]', form)
+  const label = cancel.dataset.label ??= cancel.textContent ?? ''
+  let closed = false
+  const showing = () => !closed && dialog.open
+  /** @param {string} trouble */
+  const rest = trouble => {
+    say('.trouble', trouble, form)
+    say('.progress', '', form)
+    cancel.textContent = label
+    form.ariaBusy = null
+  }
+  const commit = () => {
+    if (!showing()) throw new Error('It was cancelled.')
+    say('.progress', 'This has been sent, and can no longer be called off.', form)
+    cancel.textContent = 'Close'
+  }
+  rest('')
   dialog.returnValue = ''
   form.onreset = event => {
     event.preventDefault()
@@ -47,10 +63,15 @@ export function confirmed(selector, act) {
   form.onsubmit = async event => {
     event.preventDefault()
     if (form.ariaBusy) return
+    rest('')
     form.ariaBusy = 'true'
-    await act().then(() => dialog.close('done'), error => say('.trouble', explain(Failure.of(error)), form))
-    form.ariaBusy = null
+    await act(commit).then(() => showing() && dialog.close('done'), error => showing() && rest(explain(Failure.of(error))))
   }
   dialog.showModal()
-  return new Promise(resolve => { dialog.onclose = () => resolve(dialog.returnValue === 'done') })
+  return new Promise(resolve => {
+    dialog.onclose = () => {
+      closed = true
+      resolve(dialog.returnValue === 'done')
+    }
+  })
 }

@@ -10,7 +10,12 @@ declare module '*/novnc/core/rfb.js' {
     disconnect(): void
     sendCtrlAltDel(): void
     sendKey(keysym: number, code: string | null, down?: boolean): void
-    clipboardPasteFrom(text: string): void
+
+    static messages: { clientCutText(socket: object, data: Uint8Array, extended: boolean): void }
+    _sock: { rQwait(what: string, bytes: number, back: number): boolean, rQpeekBytes(bytes: number): Uint8Array }
+    _rfbConnectionState: string
+    _clipboardText: string | null
+    _handleServerCutText(): boolean
   }
 }
 

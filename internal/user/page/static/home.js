@@ -5,7 +5,7 @@ import { ask, Failure } from './client.js'
 import { field, find, say, showView, sleep } from './dom.js'
 import { book, plans, restart, stayAwake } from './orders.js'
 import { isRemembered, remember } from './vault.js'
-import { condition, explain, keptOut, wakefulness } from './words.js'
+import { condition, explain, keptOut, lastRestart, wakefulness } from './words.js'
 
 const lookEvery = 3
 
@@ -44,6 +44,7 @@ async function keepCurrent(card, name, sites, left) {
   const lookFor = own => ask('GetDesktop', { name }).then(({ desktop }) => {
     if (overtaken(own)) return
     tell(condition(desktop))
+    say('.restarted', lastRestart(desktop), card)
     say('.plan', plans(desktop.bookings ?? []), card)
     say('.wakefulness', wakefulness(desktop), card)
     const awake = say('.awake', desktop.awakeUntil ? 'Let it sleep' : 'Stay awake tonight', card)

@@ -12,10 +12,20 @@ const daysAhead = 14
 // No site has such a name.
 const asUsual = '', atHome = '/home'
 
+/**
+ * Sends an order only once the cluster has answered, and the dialog is still open. One that waited for the network could not be cancelled.
+ * @param {string} dialog @param {string} name @param {(seen: string) => Promise<unknown>} order takes the desktop's revision
+ */
+const confirmedOrder = (dialog, name, order) => confirmed(dialog, async commit => {
+  const { revision } = await ask('GetDesktop', { name })
+  commit()
+  return order(revision)
+})
+
 /** @param {string} name */
 export function restart(name) {
   say('#restart-title', `Restart ${name}?`)
-  return confirmed('#restart-dialog', () => ask('RestartDesktop', { name }))
+  return confirmedOrder('#restart-dialog', name, seen => ask('RestartDesktop', { name, seen }))
 }
 
 /** As for 'driftdesk desktop stay-awake'. */
@@ -50,8 +60,9 @@ export async function book({ name, homeSite, workSite, bookings = [] }, sites) {
     place.value = booked?.home ? atHome : booked?.site ?? asUsual
   }
   day.onchange = showBooked
+  place.onchange = () => { day.onchange = null } // or another day would undo the choice
   showBooked()
   const chosen = () => ({ date: day.value, ...place.value === asUsual ? { cancel: true } : place.value === atHome ? { home: true } : { site: place.value } })
   const { timeZone } = Intl.DateTimeFormat().resolvedOptions()
-  return await confirmed('#book-dialog', () => ask('Book', { name, timeZone, bookings: [chosen()] })) ? chosen() : undefined
+  return await confirmedOrder('#book-dialog', name, seen => ask('Book', { name, seen, timeZone, bookings: [chosen()] })) ? chosen() : undefined
 }

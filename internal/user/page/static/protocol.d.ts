@@ -16,6 +16,7 @@ export interface Desktop {
   workSite?: string
   moves?: { to: string, state: string }[]
   bookings?: Booking[]
+  stalls?: { ended: string, rebooted?: boolean }[]
 }
 
 export interface Booking { date: string, site?: string, home?: boolean, cancel?: boolean }
@@ -29,11 +30,11 @@ export interface Methods {
   /** Posts each Happening to the port until it is sent null. Dead are the sessions of tabs that have closed. */
   visit: [{ desktop: string, port: MessagePort, dead: string[] }, null]
   ListOwnDesktops: [{}, Own]
-  GetDesktop: [{ name: string }, { desktop: Desktop }]
+  GetDesktop: [{ name: string }, { desktop: Desktop, revision: string }]
   StartDesktop: [{ name: string }, {}]
-  RestartDesktop: [{ name: string }, {}]
+  RestartDesktop: [{ name: string, seen: string }, {}]
   StayAwake: [{ name: string, length: string }, { desktop: Desktop }]
-  Book: [{ name: string, timeZone: string, bookings: Booking[] }, {}]
+  Book: [{ name: string, seen: string, timeZone: string, bookings: Booking[] }, {}]
 }
 
 /** The code is one of Connect's, or kept_out. The answer with ID 0 says that the worker has started. */
@@ -43,7 +44,8 @@ export type Happening =
   | { kind: 'located' | 'measured' | 'requested', site: string, ms: number }
   | { kind: 'refused', site: string }
   | { kind: 'lull', late: boolean }
-  | { kind: 'silent' | 'answering' | 'rebooted' }
+  | { kind: 'silent' | 'answering' | 'rebooted' | 'forgotten' }
+  | { kind: 'expiring', expires: number }
   | { kind: 'routed', gateway: string }
   | { kind: 'session' | 'watched', text: string }
   /** A new connection to the screen. Its port carries bytes both ways, and then null. */

@@ -1,12 +1,10 @@
 // @ts-check
 // A desktop's screen in noVNC, with the clipboard and a phone's keyboard.
 
-import RFB from '/page/novnc/core/rfb.js'
+import { Clipboard } from './clipboard.js'
 import { confirmed, field, find } from './dom.js'
 import { released } from './modifiers.js'
-
-/** As vdagent.MaxText. */
-const longestClipboard = 96 << 10
+import { Viewer } from './viewer.js'
 
 const backspace = 0xff08, enter = 0xff0d, insert = 0xff63, control = 0xffe3, unicode = 0x1000000
 
@@ -44,30 +42,30 @@ class Channel {
 /** A field that is out of sight. */
 const keys = field('#keys')
 
-/** @type {RFB | undefined} */
+/** @type {Viewer | undefined} */
 let viewer
 
-/** The text that the desktop's clipboard last had, and that this device's did. */
-let theirs = '', ours = ''
+/** @type {Clipboard | undefined} */
+let clipboard
+addEventListener('blur', () => clipboard?.left())
 
 /** @param {MessagePort} port @param {(news: string) => void} tell @returns {Promise<unknown>} once it is shown */
 export function attach(port, tell) {
   find('#screen').replaceChildren()
-  const own = viewer = new RFB(find('#screen'), new Channel(port))
-  theirs = ours = ''
+  const own = viewer = new Viewer(find('#screen'), new Channel(port))
+  const shared = clipboard = new Clipboard({
+    write: text => navigator.clipboard.writeText(text), offer: (text, after) => own.offer(text, after), tell, focused: () => document.hasFocus(),
+  })
   own.background = 'none'
   own.scaleViewport = own.resizeSession = true
   own.addEventListener('disconnect', () => { if (viewer === own) viewer = undefined })
-  own.addEventListener('clipboard', event => {
-    const text = theirs = /** @type {CustomEvent} */ (event).detail.text
-    if (!text) return tell(`Only up to ${longestClipboard >> 10} KB of text can be copied out of the desktop.`)
-    navigator.clipboard.writeText(text).then(() => { ours = text }, () => document.hasFocus() && tell('To take what you copied out of the desktop, open Clipboard.'))
-  })
+  own.onnotice = content => own === viewer && shared.changed(content)
+  own.addEventListener('clipboard', event => own === viewer && shared.received(/** @type {CustomEvent} */ (event).detail.text))
   keys.onpaste = event => {
     if (!pasting) return
     event.preventDefault()
     try {
-      offer(event.clipboardData?.getData('text/plain') ?? '')
+      shared.pasting(event.clipboardData?.getData('text/plain') ?? '')
       finishPaste()
     } catch (error) {
       pasting = undefined
@@ -75,7 +73,23 @@ export function attach(port, tell) {
       tell(/** @type {Error} */ (error).message)
     }
   }
-  return new Promise(resolve => own.addEventListener('connect', resolve)).then(focus)
+  return new Promise(resolve => own.addEventListener('connect', resolve)).then(() => {
+    document.querySelector('#screen canvas')?.addEventListener('keydown', releaseIfDead) // after noVNC's own
+    focus()
+  })
+}
+
+/** Takes the screen away, after which nothing of the desktop's reaches this device's clipboard. */
+export function detach() {
+  find('#screen').replaceChildren()
+  viewer = clipboard = undefined
+  field('#clipboard').value = ''
+}
+
+/** @param {Event} event of a key that goes down. Chromium on Linux never says that a dead key has come up. */
+function releaseIfDead(event) {
+  const { key, code, target } = /** @type {KeyboardEvent} */ (event)
+  if (key === 'Dead') target?.dispatchEvent(new KeyboardEvent('keyup', { key, code }))
 }
 
 // Each new size costs the guest a change of mode, so it is asked only once the window has come to rest.
@@ -89,26 +103,10 @@ new ResizeObserver(() => {
 export const focus = () => viewer?.focus()
 export const sendAttention = () => viewer?.sendCtrlAltDel()
 
-/**
- * Passes on this device's clipboard if that has changed. Otherwise the desktop's is the newer, and may hold more than text.
- * @param {string} text
- */
-function offer(text) {
-  text = text.replaceAll('\r\n', '\n')
-  if (text && text !== ours) send(text)
-  ours = text
-}
-
-/** @param {string} text */
-function send(text) {
-  if (new Blob([text]).size > longestClipboard) throw new Error(`That is too long to paste. The clipboard takes ${longestClipboard >> 10} KB of text.`)
-  viewer?.clipboardPasteFrom(theirs = text)
-}
-
 export function showClipboard() {
   const box = field('#clipboard')
-  box.value = theirs
-  const closed = confirmed('#clipboard-dialog', async () => send(box.value))
+  box.value = clipboard?.theirs ?? ''
+  const closed = confirmed('#clipboard-dialog', async () => clipboard?.send(box.value))
   box.select()
   return closed
 }
@@ -116,8 +114,18 @@ export function showClipboard() {
 for (const type of /** @type {const} */ (['keydown', 'mousedown'])) {
   find('#screen').addEventListener(type, event => {
     for (const key of released(event)) document.querySelector('#screen canvas')?.dispatchEvent(new KeyboardEvent('keyup', key))
+    clipboard?.pressed(event instanceof KeyboardEvent && copies(event))
   }, { capture: true })
 }
+
+/** @param {KeyboardEvent} event @param {string} letter which a layout with no Latin ones has where an American keyboard does */
+function isShortcut(event, letter) {
+  const named = /^[\x00-\x7f]$/.test(event.key) ? event.key.toUpperCase() === letter : event.code === `Key${letter}`
+  return named && (event.ctrlKey || event.metaKey && navigator.platform.startsWith('Mac')) && !event.altKey
+}
+
+/** @param {KeyboardEvent} event */
+const copies = event => isShortcut(event, 'C') || isShortcut(event, 'X') || event.key === 'Insert' && event.ctrlKey || event.key === 'Delete' && event.shiftKey
 
 // A browser gives a page the clipboard only as it pastes into a field. So the key that pastes goes to one first, and to the desktop after the text.
 /** @type {KeyboardEvent | undefined} */
@@ -146,8 +154,7 @@ function giveUpPaste(event) {
 keys.onkeydown = keys.onkeyup = giveUpPaste
 
 find('#screen').addEventListener('keydown', event => {
-  const isV = /^[\x00-\x7f]$/.test(event.key) ? event.key.toLowerCase() === 'v' : event.code === 'KeyV'
-  if (isV && (event.ctrlKey || event.metaKey && navigator.platform.startsWith('Mac')) && !event.altKey || event.key === 'Insert' && event.shiftKey) {
+  if (isShortcut(event, 'V') || event.key === 'Insert' && event.shiftKey) {
     event.stopPropagation()
     pasting = event
     keys.focus()

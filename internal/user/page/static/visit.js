@@ -6,7 +6,7 @@ import { find, say, showView, sleep } from './dom.js'
 import { book, plans, restart, stayAwake } from './orders.js'
 import * as screen from './screen.js'
 import * as trail from './trail.js'
-import { condition, explain, keptOut, outOfReach, wakefulness } from './words.js'
+import { condition, ending, explain, keptOut, outOfReach, wakefulness, waking } from './words.js'
 
 /** @typedef {import('./words').Condition} Condition */
 
@@ -57,7 +57,8 @@ export function showVisit(name, sites, left) {
   showView('visit', name)
   say('#name', name)
   say('#watched', '')
-  find('#screen').replaceChildren()
+  left.addEventListener('abort', screen.detach)
+  find('#menu').addEventListener('toggle', () => find('#menu').matches(':popover-open') || screen.focus(), { signal: left })
   notice(connecting)
   keepVisiting(name, left)
   find('#stay-awake').hidden = true
@@ -78,7 +79,10 @@ export function showVisit(name, sites, left) {
       if (made) announce(`Saved. ${plans([made])}.`)
     },
   }
-  return action => actions[action]().catch(error => announce(explain(Failure.of(error)))).then(screen.focus)
+  return action => {
+    screen.focus() // since an action may wait for the network
+    actions[action]().catch(error => announce(explain(Failure.of(error)))).then(screen.focus)
+  }
 }
 
 /** @param {string} desktop @param {AbortSignal} left */
@@ -100,7 +104,7 @@ async function keepVisiting(desktop, left) {
 
 /** @param {string} name @returns {Promise<Condition | undefined>} what the cluster gives as the reason for a desktop's silence */
 const diagnose = name => ask('GetDesktop', { name }).then(
-  ({ desktop }) => [condition(desktop)].find(({ runs }) => !runs),
+  ({ desktop }) => condition(desktop).asleep ? waking(desktop.site) : [condition(desktop)].find(({ runs }) => !runs),
   error => Failure.of(error).code === 'kept_out' ? keptOut : undefined)
 
 /** @param {string} name @param {Promise<unknown>} ended @param {AbortSignal} left */
@@ -151,6 +155,10 @@ function listener(name, ended, left) {
       case 'rebooted':
         announce('Your desktop has restarted.')
         break
+      case 'forgotten':
+        return announce('Your desktop was out of reach for over five minutes, so what you typed meanwhile has not arrived.')
+      case 'expiring':
+        return say('#ending', ending(event.expires))
       case 'answering':
         silence = undefined
         break

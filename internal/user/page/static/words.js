@@ -1,13 +1,14 @@
 // @ts-check
 // What the cluster says, put for someone who has never heard of nodes.
 
-/** @typedef {{tone: 'good' | 'busy' | 'warn' | 'off', title: string, text: string, startable?: boolean, runs?: boolean}} Condition */
+/** @typedef {{tone: 'good' | 'busy' | 'warn' | 'off', title: string, text: string, startable?: boolean, runs?: boolean, asleep?: boolean}} Condition */
 
 /** @param {string} clause */
 export const sentence = clause => clause.charAt(0).toUpperCase() + clause.slice(1).replace(/[.\s]*$/, '.')
 
 /** @param {import('./client').Failure} failure */
 export function explain({ code, message }) {
+  if (code === 'unavailable' && message.includes('may yet')) return 'Driftdesk has not answered, so this may or may not be done. Check your network.'
   if (code === 'unavailable') return 'Driftdesk cannot be reached just now. Check your network, and try again.'
   return sentence(message)
 }
@@ -33,6 +34,9 @@ export const keptOut = {
   text: 'Your desktop is safe, but its site lets nobody in until it hears from the others. Your help desk can let people in sooner.',
 }
 
+/** @param {string} site @returns {Condition} */
+export const waking = site => ({ tone: 'busy', title: `Waking at ${site}`, text: 'This usually takes a few seconds.' })
+
 /** @param {import('./protocol').Desktop} desktop @returns {Condition} */
 export function condition({ state, site, poweredOff, trouble, failsOver, pin, moves }) {
   const move = moves?.at(-1)
@@ -46,9 +50,9 @@ export function condition({ state, site, poweredOff, trouble, failsOver, pin, mo
       return { tone: 'busy', title: `Starting at ${site}`, text: 'This usually takes a few seconds.' }
     case 'DOZING':
     case 'ASLEEP':
-      return { tone: 'off', title: `Asleep at ${site}`, text: 'Your programs are as you left them. It wakes when you open it.' }
+      return { tone: 'off', title: `Asleep at ${site}`, text: 'It wakes when you open it, with the programs that it had.', asleep: true }
     case 'WAKING':
-      return { tone: 'busy', title: `Waking at ${site}`, text: 'This usually takes a few seconds.' }
+      return waking(site)
     case 'STOPPED':
       if (poweredOff) return { tone: 'off', title: `Shut down at ${site}`, text: 'Your files are as you left them.', startable: true }
       return { tone: 'off', title: 'Stopped by your help desk', text: 'Only they can start it again.' }
@@ -63,9 +67,24 @@ export function condition({ state, site, poweredOff, trouble, failsOver, pin, mo
   return { tone: 'warn', title: `Paused at ${site}`, text: 'It should go on in a moment.' }
 }
 
+/** Which outlasts a holiday. */
+const tellOfRestartFor = 30 * 24 * 3600e3
+
+/** @param {string | number} time */
+const when = time => new Date(time).toLocaleString('en', { weekday: 'long', day: 'numeric', month: 'long', hour: 'numeric', minute: '2-digit' })
+
 /** @param {import('./protocol').Desktop} desktop */
-export const wakefulness = ({ awakeUntil }) =>
-  awakeUntil ? `It stays awake until ${new Date(awakeUntil).toLocaleString('en', { weekday: 'long', hour: 'numeric', minute: '2-digit' })}.` : ''
+export const wakefulness = ({ awakeUntil }) => awakeUntil ? `It stays awake until ${when(awakeUntil)}.` : ''
+
+/** @param {import('./protocol').Desktop} desktop */
+export function lastRestart({ stalls = [] }) {
+  const ended = stalls.filter(stall => stall.rebooted).at(-1)?.ended
+  const recent = ended && Date.now() - Date.parse(ended) < tellOfRestartFor
+  return recent ? `A fault restarted it on ${when(ended)}, which closed the programs that were open.` : ''
+}
+
+/** @param {number} time */
+export const ending = time => `Your sign-in ends on ${when(time)}. Save your work by then, and ask your help desk for a new code.`
 
 /** @returns {Condition} */
 export const outOfReach = () => ({
