@@ -7017,6 +7017,10 @@ components:
           type: string
           title: bookmark
           description: 'Only in the first message: the last that an earlier stream gave. A disk that has lost that write is refused.'
+        again:
+          type: boolean
+          title: again
+          description: 'Only in the first message: an earlier stream had the disk open. A desktop that has fallen asleep by itself since is woken.'
         seen:
           type: string
           title: seen

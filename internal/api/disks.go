@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -122,6 +123,12 @@ func (s *server) attach(ctx context.Context, q *apiv1.OpenDiskRequest, conn tunn
 	_, seen, _ := revision.SeenDesktop(q)
 	if v.Discontinued(seen) || v.DoubtedSince(seen, time.Now()) || v.Presence == ledger.Resident && v.Lacks(written) { // its client may have cached writes that a recovery has undone
 		return fmt.Errorf("desktop %s %w: it has been restored, recovered or rolled back since its disk was opened", name, ledger.ErrOvertaken)
+	}
+	if q.GetAgain() && v.SleptUnasked(seen) { // as while its client was cut off
+		if !v.Waking() {
+			err = s.local.Commit(ctx, ledger.Rouse{Name: name, Why: "for a client of its disk"})
+		}
+		return cmp.Or(err, fmt.Errorf("desktop %s is %w", name, ledger.ErrBusy))
 	}
 	s.Log.Info("an operator opened a disk", "operator", auth.CallerOf(ctx).Name, "desktop", name)
 	s.local.Note(ctx, ledger.ActionOpenDisk, name, "")

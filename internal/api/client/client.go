@@ -115,12 +115,12 @@ func (c *Client) RoundTrip(request *http.Request) (*http.Response, error) {
 // Close closes the Client's Transport.
 func (c *Client) Close() { c.route.transport.Close() }
 
-// Refused reports whether err is the cluster's decision, rather than a fault on the way to one.
+// Refused reports whether err is the cluster's decision, rather than a fault on the way to one, so that its call has changed nothing.
 func Refused(err error) bool {
 	switch connect.CodeOf(err) {
 	case connect.CodeInvalidArgument, connect.CodeNotFound, connect.CodeAlreadyExists, connect.CodeFailedPrecondition,
 		connect.CodeResourceExhausted, connect.CodeUnauthenticated, connect.CodePermissionDenied, connect.CodeUnimplemented:
-		return true
+		return !Doubted(err)
 	default:
 		return false
 	}
@@ -163,11 +163,16 @@ const RepeatHeader = "Driftdesk-Repeat"
 
 func (c *Client) repeatUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
+		acted := false
 		err = c.repeat(ctx, func(func()) error {
 			response, err = next(ctx, request)
 			request.Header().Set(RepeatHeader, "1")
+			acted = acted || MayHaveActed(err)
 			return err
 		})
+		if acted && Refused(err) && changes(request) {
+			err = doubt(err)
+		}
 		return response, err
 	}
 }

@@ -23,6 +23,7 @@ import (
 // NAME@SNAPSHOT opens a snapshot, which refuses writes.
 func (c *Client) Disk(ctx context.Context, desktop string) (*nbd.Client, error) {
 	var opened atomic.Pointer[nbd.Client]
+	var replaced atomic.Bool // by another client of the disk, since the last dial
 	deadline := time.Now().Add(c.patience)
 	q := &apiv1.OpenDiskRequest{Name: desktop}
 	if err := c.bindDisk(ctx, q); err != nil {
@@ -33,7 +34,10 @@ func (c *Client) Disk(ctx context.Context, desktop string) (*nbd.Client, error) 
 			err = connect.NewError(connect.CodeUnavailable, errors.New("the node closed the disk's stream"))
 		}
 		device := opened.Load()
-		if code := connect.CodeOf(err); device != nil && (code == connect.CodeFailedPrecondition || code == connect.CodeNotFound) { // an idle client would not dial again to hear it
+		if connect.CodeOf(err) == connect.CodeAborted {
+			replaced.Store(true)
+		}
+		if code := connect.CodeOf(err); device != nil && (code == connect.CodeFailedPrecondition || code == connect.CodeNotFound) {
 			device.Fail(err)
 		}
 		if Refused(err) || device == nil && time.Now().After(deadline) {
@@ -43,7 +47,8 @@ func (c *Client) Disk(ctx context.Context, desktop string) (*nbd.Client, error) 
 	}
 	var written atomic.Value
 	device, err := nbd.Connect(ctx, func(ctx context.Context) (net.Conn, error) {
-		first := &apiv1.OpenDiskRequest{Name: desktop, Seen: q.GetSeen()}
+		first := &apiv1.OpenDiskRequest{Name: desktop, Seen: q.GetSeen(), Again: opened.Load() != nil}
+		replaced.Store(false)
 		first.Bookmark, _ = written.Load().(string)
 		conn, err := tunnel.Dial(ctx, c, first, func(bookmark string) { written.Store(bookmark) })
 		if err != nil {
@@ -51,9 +56,14 @@ func (c *Client) Disk(ctx context.Context, desktop string) (*nbd.Client, error) 
 		}
 		return judgedConn{conn, judge}, nil
 	}, "")
-	opened.Store(device)
+	if opened.Store(device); err == nil {
+		device.StayConnected(redialIdleEvery, func() bool { return !replaced.Load() }) // which keeps the desktop awake
+	}
 	return device, err
 }
+
+// redialIdleEvery is below the shortest time after which a desktop sleeps.
+const redialIdleEvery = time.Second / 2
 
 // bindDisk keeps a later connection from following a name to another desktop or snapshot.
 func (c *Client) bindDisk(ctx context.Context, q *apiv1.OpenDiskRequest) error {

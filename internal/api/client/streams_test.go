@@ -7,8 +7,10 @@ import (
 	"iter"
 	"net"
 	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -184,4 +186,56 @@ func BenchmarkDisk(b *testing.B) {
 
 func (*importer) GetRevision(context.Context, *apiv1.GetRevisionRequest) (*apiv1.GetRevisionResponse, error) {
 	return new(apiv1.GetRevisionResponse), nil
+}
+
+// A calmConn can be ended between writes. Ending one in a write resets its stream, which then has no reason.
+type calmConn struct {
+	net.Conn
+	writing sync.Mutex
+}
+
+func (c *calmConn) Write(p []byte) (int, error) {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	return c.Conn.Write(p)
+}
+
+func TestAnIdleDiskConnectsAgainUnlessAnotherHasTakenItsPlace(t *testing.T) {
+	opened, ends := make(chan struct{}), make(chan error)
+	node := apitest.Disks{Serve: func(ctx context.Context, _ string, conn net.Conn) error {
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		calm := &calmConn{Conn: conn}
+		go func() {
+			select {
+			case opened <- struct{}{}:
+				select {
+				case err := <-ends:
+					calm.writing.Lock()
+					defer calm.writing.Unlock()
+					cancel(err)
+				case <-ctx.Done():
+				}
+			case <-ctx.Done():
+			}
+		}()
+		_ = nbd.Serve(ctx, calm, func(string) (nbd.Device, error) { return nbdtest.NewDisk(1), nil })
+		return context.Cause(ctx)
+	}}
+	c := apitest.NewCluster(t)
+	c.Add("a/n1", node)
+	device, err := client.New(c.Settings).Disk(t.Context(), "alice")
+	require.NoError(t, err)
+	defer device.Close()
+	<-opened
+	ends <- connect.NewError(connect.CodeUnavailable, errors.New("it has moved"))
+	<-opened
+	require.NoError(t, device.Zero(t.Context(), 0, 1))
+	ends <- connect.NewError(connect.CodeAborted, errors.New("another client has it"))
+	select {
+	case <-opened:
+		t.Fatal("it has taken the disk back")
+	case <-time.After(2 * time.Second):
+	}
+	require.NoError(t, device.Zero(t.Context(), 0, 1))
 }

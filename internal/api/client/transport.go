@@ -216,7 +216,7 @@ func unreachable(errs []error) error {
 	if i < 0 {
 		return connect.NewError(connect.CodeUnauthenticated, fmt.Errorf("no node has a certificate from this client's authority: %w", errs[0]))
 	}
-	return connect.NewError(connect.CodeUnavailable, fmt.Errorf("no node can be reached (%d tried): %s", len(errs), errs[i].Error()))
+	return connect.NewError(connect.CodeUnavailable, fmt.Errorf("%w (%d tried): %s", errUnreached, len(errs), errs[i].Error()))
 }
 
 // longLists are the only answers that are compressed. They come to megabytes of the same few words, and a disk's blocks would only be slowed.

@@ -73,6 +73,7 @@ var codes = []struct {
 	{ledger.ErrStranger, connect.CodePermissionDenied},
 	{pki.ErrExpired, connect.CodeUnauthenticated},
 	{pki.ErrRevoked, connect.CodeUnauthenticated},
+	{machine.ErrReplaced, connect.CodeAborted},
 	{machine.ErrDiskInUse, connect.CodeFailedPrecondition},
 	{image.ErrWrongParent, connect.CodeInvalidArgument},
 	{snapshots.ErrNameTaken, connect.CodeAlreadyExists},

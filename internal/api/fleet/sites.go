@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -73,13 +74,19 @@ func (f *Fleet) nodesToAsk(ctx context.Context, site cluster.Site) []cluster.Nod
 func AtSite[Request, Response any](ctx context.Context, f *Fleet, site cluster.Site, hedge time.Duration,
 	call method[Request, Response], request Request,
 ) (Response, error) {
+	var unanswered atomic.Bool
 	response, err := race(ctx, f.nodesToAsk(ctx, site), hedge, func(ctx context.Context, node cluster.Node) (Response, error) {
 		response, err := AtNode(ctx, f, node, call, request)
 		if err == nil {
 			answerersOf(ctx).Store(site, node)
+		} else if client.MayHaveActed(err) && !connect.IsWireError(err) {
+			unanswered.Store(true)
 		}
 		return response, err
 	})
+	if _, isOrder := any(request).(client.Order); isOrder && unanswered.Load() && client.Refused(err) { // its sender repeats it, and so knows
+		return response, fault.Unavailable("a node of site %s took the order and did not answer, and then another said: %s", site, client.Message(err))
+	}
 	if connect.CodeOf(err) == connect.CodeUnavailable && !connect.IsWireError(err) { // the site may be silent only from here
 		err = fault.TryAnother(connect.NewError(connect.CodeUnavailable, errors.New(client.Message(err))))
 	}

@@ -75,7 +75,7 @@ func report(ctx context.Context, cmd *cobra.Command, err error) int {
 		}
 	case client.Refused(err):
 		code = ExitRefused
-	case connect.CodeOf(err) == connect.CodeUnavailable:
+	case connect.CodeOf(err) == connect.CodeUnavailable || client.Doubted(err):
 		code = ExitUnreachable
 	}
 	if code == ExitUsage {

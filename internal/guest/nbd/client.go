@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -32,6 +33,7 @@ type Client struct {
 	current atomic.Pointer[connection]
 	dialing chan struct{} // a lock: its holder may replace current, and owns delay
 	delay   time.Duration
+	staying sync.WaitGroup
 }
 
 // Connect opens an export. Now and later, the client keeps trying through failed dials and
@@ -72,10 +74,27 @@ func (c *Client) Zero(ctx context.Context, off, length int64) error {
 // Close fails the requests in flight with ErrClosed, and waits for the connection to end.
 func (c *Client) Close() error {
 	c.end(ErrClosed)
+	c.staying.Wait()
 	c.dialing <- struct{}{}
 	defer func() { <-c.dialing }()
 	c.current.Load().hangUp()
 	return nil
+}
+
+// StayConnected has an idle client dial again when it finds its connection broken, unless wanted says otherwise. It is called once at most.
+func (c *Client) StayConnected(lookEvery time.Duration, wanted func() bool) {
+	c.staying.Go(func() {
+		for {
+			select {
+			case <-c.life.Done():
+				return
+			case <-time.After(lookEvery):
+			}
+			if !c.current.Load().usable() && wanted() {
+				_, _ = c.connected(c.life) // which fails only once the client has ended
+			}
+		}
+	})
 }
 
 // Fail ends the client as a Permanent error does, for a caller who knows that the server will refuse it from now on.
@@ -120,7 +139,7 @@ func (c *Client) do(ctx context.Context, q request, data []byte) error {
 	return ctx.Err()
 }
 
-// connected returns a connection that is not known to be broken. Only requests cause dials, so an
+// connected returns a connection that is not known to be broken. Without StayConnected only requests cause dials, so an
 // idle client does not take a disk back from one that has replaced it.
 func (c *Client) connected(ctx context.Context) (*connection, error) {
 	if l := c.current.Load(); l.usable() {

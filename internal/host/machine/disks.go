@@ -24,6 +24,9 @@ var ErrDiskInUse = errors.New("is running and uses its disk, which a second writ
 // errStarted ends an outside client's access for good, since what it has cached may be out of date.
 var errStarted = fmt.Errorf("%w: it has been started or stopped since its disk was opened", ledger.ErrOvertaken)
 
+// ErrReplaced ends the connection of an outside client, since a later one has the disk.
+var ErrReplaced = errors.New("another connection has opened the disk")
+
 // Disks serves desktops' disks over NBD, to their guests and to outside clients.
 type Disks struct {
 	pool  *Pool
@@ -35,7 +38,7 @@ type Disks struct {
 }
 
 type connection struct {
-	cancel context.CancelFunc
+	cancel context.CancelCauseFunc
 	ended  chan struct{}
 }
 
@@ -95,6 +98,9 @@ func (d *Disks) Attach(ctx context.Context, name string, seen *ledger.Seen, conn
 			if refusal = r.ErrIfDeleted(); refusal == nil && r.Epoch != epoch {
 				refusal = d.errIfUsed(r, seen)
 			}
+			if refusal == nil && r.Epoch != epoch { // so that it goes to the next host, which would take the desktop for idle
+				refusal = fmt.Errorf("desktop %s has begun another epoch", name)
+			}
 			return refusal != nil
 		})
 	})
@@ -145,8 +151,8 @@ func (d *Disks) errIfUsed(r *ledger.Desktop, seen *ledger.Seen) error {
 
 // serve answers one connection. It first ends the same user's last, so that an old write cannot land on a newer one.
 func (d *Disks) serve(ctx context.Context, conn net.Conn, open func(ctx context.Context, export string) (user string, _ *disk.Disk, _ error)) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	c := &connection{cancel, make(chan struct{})}
 	defer close(c.ended)
 	var claimed string
@@ -157,7 +163,7 @@ func (d *Disks) serve(ctx context.Context, conn net.Conn, open func(ctx context.
 			delete(d.users, claimed)
 		}
 	}()
-	return nbd.Serve(ctx, conn, func(export string) (nbd.Device, error) {
+	err := nbd.Serve(ctx, conn, func(export string) (nbd.Device, error) {
 		user, device, err := open(ctx, export)
 		if err != nil {
 			return nil, err
@@ -167,9 +173,13 @@ func (d *Disks) serve(ctx context.Context, conn net.Conn, open func(ctx context.
 		d.users[user], claimed = c, user
 		d.mu.Unlock()
 		if last != nil && last != c {
-			last.cancel()
+			last.cancel(ErrReplaced)
 			<-last.ended
 		}
 		return d.pool.Find(user).watched(device), nil
 	})
+	if cause := context.Cause(ctx); errors.Is(cause, ErrReplaced) {
+		return cause
+	}
+	return err
 }
