@@ -16,6 +16,7 @@
 
 **Cost.** A second filter on QEMU's system calls, which was not timed. A kernel without Landlock runs no virtual machine.
 
-**What is left.** A `qemu` that is a script may make sockets anywhere, since scripts add monitors. Through such a one, an escaped guest could take a socket's path while the daemon restarts.
+**Scripts.** A `qemu` that is a script could at first make sockets anywhere, since scripts add monitors. Through such a one, an escaped guest could take a socket's path while the daemon restarts. It can now make them only in the guest's folder and in the script's own, which QEMU can read anyway, and which therefore holds nothing of the node's.
+Allowing only the guest's folder was turned down: `tools/versus` and testers' scripts listen beside their wrappers, and no tighter rule protects a node whose keys lie there.
 
-**Test.** `TestAConfinedProgramReachesNoOtherDesktop`. `TestAProgramThatAScriptWrapsMakesNoSocketOutsideItsFolder` shows what is left, and is expected to fail.
+**Test.** `TestAConfinedProgramReachesNoOtherDesktop`, and `TestAProgramThatAScriptWrapsMakesNoSocketOutsideItsFolder`.

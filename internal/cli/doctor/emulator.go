@@ -23,15 +23,19 @@ func emulator(ctx context.Context, node config.Node) []Finding {
 		return []Finding{{check, Warn, err.Error(), "give TMPDIR a folder that can be written"}}
 	}
 	defer os.RemoveAll(dir)
-	start := func(tracker string) error {
+	start := func(tracker string, c guest.Config) error {
 		return qemu.NewDriver(qemu.Options{
 			Dir: dir, DiskSocket: filepath.Join(dir, "none"), Program: node.QEMU, Accelerator: guest.Emulation.Name(), Tracker: tracker, Log: slog.New(slog.DiscardHandler),
-		}).Check(guest.Config{MemoryBytes: qemu.MinMemory})
+		}).Check(c)
 	}
-	if err = start(process.TrackKernel); err != nil && start(node.Tracker) == nil {
+	smallest := guest.Config{MemoryBytes: qemu.MinMemory}
+	withUEFI := func() error {
+		return start(node.Tracker, guest.Config{MemoryBytes: 1 << 30, Args: qemu.Settings{CPUs: 1, Board: qemu.Board{Firmware: qemu.UEFI}}.Args()})
+	}
+	if err = start(process.TrackKernel, smallest); err != nil && start(node.Tracker, smallest) == nil {
 		why := strings.TrimPrefix(err.Error(), guest.ErrNoEmulator.Error()+": ")
 		slow := Finding{check, Warn, "virtual machines will take twice the RAM, since " + why, "allow userfaultfd, ptrace and pidfd_getfd, which containers may forbid"}
-		return []Finding{slow, kvm(ctx, node), uefi()}
+		return []Finding{slow, kvm(ctx, node), uefi(withUEFI)}
 	}
 	switch _, missing := errors.AsType[*exec.Error](err); {
 	case errors.Is(err, guest.ErrNoEmulator) && !missing:
@@ -39,7 +43,7 @@ func emulator(ctx context.Context, node config.Node) []Finding {
 	case err != nil:
 		return []Finding{{check, Warn, "there is no " + node.QEMU + ", so this node runs no virtual machines", "apt-get install qemu-system-x86"}}
 	}
-	return []Finding{fine(check, "%s starts a virtual machine", node.QEMU), kvm(ctx, node), uefi()}
+	return []Finding{fine(check, "%s starts a virtual machine", node.QEMU), kvm(ctx, node), uefi(withUEFI)}
 }
 
 func kvm(ctx context.Context, node config.Node) Finding {
@@ -60,10 +64,13 @@ func kvm(ctx context.Context, node config.Node) Finding {
 	return Finding{check, Warn, "guests are emulated, which is slow, since " + err.Error(), remedy}
 }
 
-func uefi() Finding {
+func uefi(start func() error) Finding {
 	const check = "uefi"
 	if err := qemu.UEFIInstalled(); err != nil {
 		return Finding{check, Warn, err.Error(), "apt-get install ovmf swtpm"}
 	}
-	return fine(check, "the firmware and the TPM are installed")
+	if err := start(); err != nil {
+		return Finding{check, Fail, "no UEFI guest starts: " + err.Error(), "install Debian's ovmf and swtpm"}
+	}
+	return fine(check, "a guest with UEFI and a TPM starts")
 }

@@ -37,11 +37,10 @@ func confine(variable string) error {
 	if _, err := rights.LandlockGetABIVersion(); err != nil {
 		return fmt.Errorf("a guest needs Landlock to confine it, so add landlock to the kernel's lsm= list: %w", err)
 	}
-	sockets := "."
-	if isScript(program) { // which may add a monitor
-		sockets = "/"
+	bin, sockets := filepath.Dir(program), []string{"."}
+	if isScript(program) { // which may add a monitor. Its folder can be read, so that has nothing of the node's
+		sockets = append(sockets, bin)
 	}
-	bin := filepath.Dir(program)
 	readable := []string{".", bin, "/proc", "/sys", "/etc/qemu"}
 	for _, prefix := range []string{"/", "/usr", "/usr/local", filepath.Dir(bin)} {
 		for _, dir := range []string{"bin", "lib", "lib64", "libexec", "share"} {
@@ -54,8 +53,8 @@ func confine(variable string) error {
 	err = limits.BestEffort().Restrict(
 		landlock.RODirs(reachable(readable, true)...),
 		landlock.ROFiles(reachable([]string{"/etc/ld.so.cache", "/etc/localtime"}, false)...),
-		landlock.RWFiles(reachable([]string{"/dev/null", "/dev/zero", "/dev/urandom", "/dev/kvm"}, false)...),
-		landlock.PathAccess(rights.AccessFSMakeSock, sockets), // and no link, which would lead the supervisor elsewhere
+		landlock.RWFiles(reachable([]string{"/dev/null", "/dev/zero", "/dev/urandom", "/dev/kvm", tpmFile}, false)...),
+		landlock.PathAccess(rights.AccessFSMakeSock, sockets...), // and no link, which would lead the supervisor elsewhere
 	)
 	if err == nil {
 		err = cmp.Or(os.Unsetenv(confineVariable), unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0), dropCapabilities(), filterCalls())

@@ -14,8 +14,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 func TestAConfinedProgramReadsOnlyItsOwnFolder(t *testing.T) {
@@ -112,7 +110,8 @@ func TestAConfinedProgramReachesNoOtherDesktop(t *testing.T) {
 func TestAProgramThatAScriptWrapsMakesNoSocketOutsideItsFolder(t *testing.T) {
 	if other := os.Getenv(neighbourVariable); other != "" {
 		err := unix.Mknod(filepath.Join(other, "new"), unix.S_IFSOCK|0o600, 0)
-		openbug.Shows(t, "qemu-reaches-other-desktops", func(t openbug.T) { require.ErrorIs(t, err, os.ErrPermission) })
+		require.ErrorIs(t, err, os.ErrPermission)
+		require.NoError(t, unix.Mknod(os.Args[0]+".monitor", unix.S_IFSOCK|0o600, 0), "beside the script")
 		return
 	}
 	script := filepath.Join(t.TempDir(), "script")

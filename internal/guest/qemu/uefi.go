@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -28,6 +29,9 @@ var firstVariables = map[Firmware]string{UEFI: "/usr/share/OVMF/OVMF_VARS_4M.fd"
 
 const (
 	tpmProgram = "swtpm"
+
+	// It works in a folder inside the guest's, so that its file is not one that QEMU may write.
+	tpmFolder, tpmFile = "tpm", "state"
 
 	// slowCommand is when the TPM counts as making a key, which can take a second. QEMU cannot be saved meanwhile.
 	slowCommand = 20 * time.Millisecond
@@ -69,7 +73,11 @@ func startUEFI(ctx context.Context, s spec, d *disk, synced func()) (*uefi, erro
 	if err != nil {
 		return nil, err
 	}
-	if u.tpm, err = firmware.NewTPMFile(); err != nil {
+	folder := filepath.Join(s.Dir, tpmFolder)
+	if err := os.Mkdir(folder, 0o700); err != nil {
+		return nil, err
+	}
+	if u.tpm, err = firmware.NewTPMFile(filepath.Join(folder, tpmFile)); err != nil {
 		return nil, err
 	}
 	id := identityOf(s.Config)
@@ -102,8 +110,8 @@ func startUEFI(ctx context.Context, s spec, d *disk, synced func()) (*uefi, erro
 	}
 	u.theirs = []*os.File{theirFlash, theirTPM}
 	var complaint lastBytes
-	cmd := confined(tpmProgram, "socket", "--tpm2", "--tpmstate", "backend-uri=file:///proc/self/fd/4", "--ctrl", "type=unixio,clientfd=3")
-	cmd.Dir, cmd.Stderr, cmd.ExtraFiles, cmd.SysProcAttr = s.Dir, &complaint, []*os.File{itsEnd, u.tpm.File}, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	cmd := confined(tpmProgram, "socket", "--tpm2", "--tpmstate", "backend-uri=file://"+tpmFile, "--ctrl", "type=unixio,clientfd=3")
+	cmd.Dir, cmd.Stderr, cmd.ExtraFiles, cmd.SysProcAttr = folder, &complaint, []*os.File{itsEnd}, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := errors.Join(cmd.Start(), itsEnd.Close()); err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package qemu
 
 import (
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,7 +11,7 @@ import (
 )
 
 func idleUEFI(t *testing.T) (*uefi, *users) {
-	tpm, err := firmware.NewTPMFile()
+	tpm, err := firmware.NewTPMFile(filepath.Join(t.TempDir(), tpmFile))
 	require.NoError(t, err)
 	t.Cleanup(func() { tpm.Close() })
 	u := &uefi{tpm: tpm, store: firmware.Store{Disk: nbdtest.NewDisk(firmware.AreaBytes), Template: make([]byte, 8)}}

@@ -72,8 +72,8 @@ func relayCommands(guest, tpm io.ReadWriter, around func(func() error) error) er
 		}
 		var answer []byte
 		err = around(func() (err error) {
-			if _, err = tpm.Write(command); err == nil {
-				answer, err = readTPM(tpm)
+			if answer, err = exchange(tpm, command); err == nil && hasStarted(command, answer) {
+				err = allowMoreTries(tpm)
 			}
 			return err
 		})
@@ -84,6 +84,13 @@ func relayCommands(guest, tpm io.ReadWriter, around func(func() error) error) er
 			return err
 		}
 	}
+}
+
+func exchange(tpm io.ReadWriter, command []byte) (answer []byte, _ error) {
+	if _, err := tpm.Write(command); err != nil {
+		return nil, err
+	}
+	return readTPM(tpm)
 }
 
 func readTPM(r io.Reader) ([]byte, error) {

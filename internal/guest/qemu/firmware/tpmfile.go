@@ -6,11 +6,9 @@ import (
 	"fmt"
 	"io"
 	"os"
-
-	"golang.org/x/sys/unix"
 )
 
-// A TPMFile is where swtpm keeps its state. It is in memory and has no name, so it lasts exactly as long as the machine does.
+// A TPMFile is where swtpm keeps its state. Both keep it open, so the machine outlasts its removal.
 // swtpm changes it in place, so it may be used only while that is idle.
 type TPMFile struct{ *os.File }
 
@@ -28,12 +26,12 @@ type section struct{ Offset, Length, Room uint32 }
 const linearMagic = 0x737774706d6c696e
 
 // NewTPMFile returns that of a new TPM. It has room for any state, since swtpm may map it before it is given one.
-func NewTPMFile() (TPMFile, error) {
-	fd, err := unix.MemfdCreate("tpm", unix.MFD_CLOEXEC)
+func NewTPMFile(path string) (TPMFile, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return TPMFile{}, fmt.Errorf("make the TPM's file: %w", err)
 	}
-	f := TPMFile{os.NewFile(uintptr(fd), "tpm")}
+	f := TPMFile{file}
 	return f, errors.Join(f.Truncate(2*slotBytes), f.Put(nil))
 }
 
