@@ -377,6 +377,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [backup-in-review-keeps-user](bugs/backup-in-review-keeps-user.md) | A backup that was made during a review gave a desktop back to its former user |
 | [backup-mixes-two-stores](bugs/backup-mixes-two-stores.md) | A backup that was copied over a replica could mix two stores |
 | [backup-runbook-mixes-stores](bugs/backup-runbook-mixes-stores.md) | The runbook unpacked a backup over the old files |
+| [bios-clone-needs-swtpm](bugs/bios-clone-needs-swtpm.md) | A clone of a BIOS guest needed swtpm |
 | [bookings-dropped-for-a-silent-site](bugs/bookings-dropped-for-a-silent-site.md) | A silent site's bookings were dropped |
 | [boot-crowd-stalls-disks](bugs/boot-crowd-stalls-disks.md) | Running desktops waited for their disks while many others booted |
 | [boot-loop-shown-running](bugs/boot-loop-shown-running.md) | A guest that reset without end was shown as running |
@@ -409,6 +410,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [clock-ahead-forgets-tokens](bugs/clock-ahead-forgets-tokens.md) | A clock that was briefly ahead made a site forget tokens and revocations |
 | [clock-ahead-locks-clients-out](bugs/clock-ahead-locks-clients-out.md) | A clock that was briefly ahead locked clients out for months |
 | [clock-stands-still](bugs/clock-stands-still.md) | A node whose clock stood still runs a stale desktop |
+| [clone-has-former-hardware](bugs/clone-has-former-hardware.md) | A clone took its original's earlier hardware |
 | [clone-of-leader-stops-ledger](bugs/clone-of-leader-stops-ledger.md) | A copy of the leader stopped its site's ledger |
 | [clone-picks-drained-site](bugs/clone-picks-drained-site.md) | `snapshot clone` was refused if it picked a node at a drained site |
 | [closed-client-loses-input](bugs/closed-client-loses-input.md) | The end of what a client wrote before it closed was dropped |
@@ -423,6 +425,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [compaction-fills-full-disk](bugs/compaction-fills-full-disk.md) | Compaction filled a full disk, and the nodes flapped |
 | [compare-move-refused-late](bugs/compare-move-refused-late.md) | A move whose scans were too slow was refused late, for a wrong reason |
 | [compare-tracker-overcommits](bugs/compare-tracker-overcommits.md) | A node with the comparing tracker took 1.6 times its memory |
+| [confirmed-variable-lost](bugs/confirmed-variable-lost.md) | A UEFI variable that the guest saw stored was lost with one node |
 | [connect-buries-reason](bugs/connect-buries-reason.md) | A user could not see why a stopped desktop did not answer |
 | [connect-fails-at-cut-off-site](bugs/connect-fails-at-cut-off-site.md) | `connect` gave up when the nearest site was cut off |
 | [connect-follows-name-to-namesake](bugs/connect-follows-name-to-namesake.md) | An admin's `connect` followed a name to another user's desktop |
@@ -534,6 +537,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [expelled-node-keeps-memory](bugs/expelled-node-keeps-memory.md) | An expelled node kept a paused process, with its user's memory |
 | [expired-admin-keeps-disk](bugs/expired-admin-keeps-disk.md) | An expired admin went on using a disk |
 | [expiry-by-node-clock](bugs/expiry-by-node-clock.md) | A node whose clock was behind took expired tokens |
+| [export-after-rollback-loses-firmware](bugs/export-after-rollback-loses-firmware.md) | An export after a growth or a rollback lost the variables and the TPM |
 | [export-ignores-uplink](bugs/export-ignores-uplink.md) | An export ignores the uplink's schedule |
 | [export-position-picks-older-copy](bugs/export-position-picks-older-copy.md) | `node export` pointed to the older of two checkpoints |
 | [export-replaces-file](bugs/export-replaces-file.md) | An export replaced a file that appeared meanwhile |
@@ -547,6 +551,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [false-lost-writes-alarm](bugs/false-lost-writes-alarm.md) | Two sound machines that restarted together raised an alarm about lost writes |
 | [far-guests-starved](bugs/far-guests-starved.md) | Moves of distant emulated guests were refused in CI |
 | [firewall-drops-move-reset](bugs/firewall-drops-move-reset.md) | A guest with a firewall was not told that a move had ended its connections |
+| [firmware-tidying-called-unbootable](bugs/firmware-tidying-called-unbootable.md) | About every 57th UEFI boot took minutes, and the disk was blamed |
 | [first-ailment-hides-full-disk](bugs/first-ailment-hides-full-disk.md) | A lossy port hid a full disk |
 | [first-site-restore-ends-tokens-elsewhere](bugs/first-site-restore-ends-tokens-elsewhere.md) | A restore of the first site ends tokens elsewhere |
 | [forbidden-tcp-gets-no-detour](bugs/forbidden-tcp-gets-no-detour.md) | A rule that forbids only TCP between two neighbours got no detour |
@@ -577,6 +582,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [grown-disk-at-older-site](bugs/grown-disk-at-older-site.md) | A disk that was grown while an older site was cut off gave I/O errors there |
 | [grown-disk-loses-checkpoint](bugs/grown-disk-loses-checkpoint.md) | Growing a disk voided its checkpoints |
 | [grown-disk-loses-notes](bugs/grown-disk-loses-notes.md) | Growing a stand-in's disk lost its notes |
+| [grown-uefi-clone-never-boots](bugs/grown-uefi-clone-never-boots.md) | A clone of an older UEFI snapshot never booted once it had grown |
 | [guess-outlives-lost-site](bugs/guess-outlives-lost-site.md) | A guess at a user that rested on a lost site shut them out later |
 | [guest-broadcast-reaches-nodes](bugs/guest-broadcast-reaches-nodes.md) | A guest reached its node by broadcast |
 | [guest-dns-leak](bugs/guest-dns-leak.md) | A guest can look up the site's private names |
@@ -631,13 +637,17 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [killed-restore-outlives-erasure](bugs/killed-restore-outlives-erasure.md) | A killed `node restore` left disks that no erasure reached |
 | [lost-ledger-leaves-snapshots](bugs/lost-ledger-leaves-snapshots.md) | A lost ledger left snapshots that no command listed or erased |
 | [named-snapshots-fill-disk](bugs/named-snapshots-fill-disk.md) | Named snapshots could fill a disk |
+| [new-microsoft-key-not-trusted](bugs/new-microsoft-key-not-trusted.md) | A loader with Microsoft's present signature got no Secure Boot |
+| [next-swtpm-stops-uefi](bugs/next-swtpm-stops-uefi.md) | No UEFI desktop started with swtpm's next release |
 | [offsite-copy-without-its-layer](bugs/offsite-copy-without-its-layer.md) | An off-site copy was listed after its only layer was lost |
 | [old-snapshot-deletion-forgotten](bugs/old-snapshot-deletion-forgotten.md) | A deleted snapshot came back with a node that was off for 128 deletions |
 | [outvoted-node-takes-move](bugs/outvoted-node-takes-move.md) | A node that held its desktops still took a move |
 | [placement-ignores-uefi](bugs/placement-ignores-uefi.md) | Placement ignored a missing swtpm or firmware |
 | [private-flag-erases-shared-image](bugs/private-flag-erases-shared-image.md) | One field of `CreateDesktop` had a shared image erased with the desktop |
 | [refused-snapshot-delete-deletes](bugs/refused-snapshot-delete-deletes.md) | On a full disk, `snapshot delete` was refused and deleted all the same |
+| [regrown-rollback-loses-tpm](bugs/regrown-rollback-loses-tpm.md) | A rollback after a recovery lost the TPM and the variables |
 | [retaken-snapshot-has-two-disks](bugs/retaken-snapshot-has-two-disks.md) | One named snapshot came to be two disks |
+| [secure-boot-shown-but-off](bugs/secure-boot-shown-but-off.md) | A desktop was shown with Secure Boot, and had none |
 | [sending-counts-as-answering](bugs/sending-counts-as-answering.md) | A user who was kept out of a virtual machine was never told |
 | [site-drain-forgets-snapshots](bugs/site-drain-forgets-snapshots.md) | A site's drain called it empty while it had a snapshot's only copies |
 | [sleep-eats-snapshots](bugs/sleep-eats-snapshots.md) | Saved memory pushed out other desktops' snapshots and off-site copies |
@@ -1011,9 +1021,11 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [stop-forgotten-by-restart](bugs/stop-forgotten-by-restart.md) | A stop was never listed if its daemon ended in the next second |
 | [stopped-connect-drops-input](bugs/stopped-connect-drops-input.md) | Stopping connect dropped a closed client's input, in silence |
 | [stopped-desktop-strands-without-layer](bugs/stopped-desktop-strands-without-layer.md) | A stopped desktop stayed on a node that could not store its layer |
+| [stopped-uefi-strands-at-old-site](bugs/stopped-uefi-strands-at-old-site.md) | A stopped UEFI desktop was moved to a site that could not boot it |
 | [straggler-holds-reboots](bugs/straggler-holds-reboots.md) | One hung guest held up other desktops' reboots, and was then killed |
 | [strangers-pin-memory](bugs/strangers-pin-memory.md) | A stranger could make a daemon hold any amount of memory |
 | [stray-older-than-lineage](bugs/stray-older-than-lineage.md) | A backup that a restore had undone cost writes, if the lineage did not reach back to it |
+| [stray-shim-forces-secure-boot](bugs/stray-shim-forces-secure-boot.md) | An unused signed file gave a disk Secure Boot, and it never booted |
 | [stuck-moves-hold-drain](bugs/stuck-moves-hold-drain.md) | Four moves that could not send held up a host's whole drain |
 | [stuck-read-blocks-rescue](bugs/stuck-read-blocks-rescue.md) | A read that was stuck on the host's disk held its desktop until a reboot |
 | [superseded-move-sent-nothing](bugs/superseded-move-sent-nothing.md) | A superseded move was said to have sent nothing |
@@ -1028,6 +1040,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [tcp-dns-no-failover](bugs/tcp-dns-no-failover.md) | A guest's DNS over TCP stayed with a name server that failed |
 | [tcp-firewall-stops-moves](bugs/tcp-firewall-stops-moves.md) | A firewall that dropped only TCP between one node and another site stopped its moves |
 | [tcp-only-cut-stalls](bugs/tcp-only-cut-stalls.md) | A cut of TCP alone stalled writes for 6 to 8 s |
+| [three-power-cuts-lock-tpm](bugs/three-power-cuts-lock-tpm.md) | Three power cuts locked a desktop's TPM out |
 | [throttled-source-long-freeze](bugs/throttled-source-long-freeze.md) | A source that kept standing still froze desktops for over 500 ms, and reported less |
 | [tie-outlives-switched-off-site](bugs/tie-outlives-switched-off-site.md) | A desktop ran twice after a tie between the halves of a cut |
 | [token-escapes-waiting-sweep](bugs/token-escapes-waiting-sweep.md) | A token escaped a sweep that was asking for its age |
@@ -1035,6 +1048,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [token-misses-desktop](bugs/token-misses-desktop.md) | A token missed a desktop whose site was silent at its issue |
 | [token-misses-replacement-desktop](bugs/token-misses-replacement-desktop.md) | A token does not open a later desktop if its user had none for a moment |
 | [token-races-assign](bugs/token-races-assign.md) | A token missed a desktop that was assigned as it was issued |
+| [tpm-answer-lost-after-stop](bugs/tpm-answer-lost-after-stop.md) | A move's stop let out a TPM's answer that was not stored |
 | [tracker-test-expects-no-surplus](bugs/tracker-test-expects-no-surplus.md) | `TestTrackersAgree` failed now and then |
 | [true-word-wakes-fenced-site](bugs/true-word-wakes-fenced-site.md) | A true word about other sites woke a site that had been fenced |
 | [truncated-raw-imported](bugs/truncated-raw-imported.md) | A truncated raw disk was imported as if it were whole |

@@ -38,6 +38,7 @@ The seeded test draws 400 histories of 25 steps, from boots with power cuts, gro
 
 - I took any size beyond a snapshot's to be fit for a rollback. One that is 1 MiB larger puts the old odd slot where the new even one belongs, and no order of writes moves such an area safely. That rollback is refused, and a slot in the wrong place is ignored.
 - I had a boot read the former area again after it had been copied. The older test of power cuts showed at once that this may by then be half cleared.
+- The first search of a large disk was reported as a process that does not answer, since the supervisor's loop waits for it. It now shows life while the disk is in use.
 
 ## What is left
 

@@ -32,3 +32,5 @@ My first plan was to add them to every desktop at its next boot. But the firmwar
 | Whose owner has removed the authority of 2011 | Never |
 
 The loader is the first that a boot entry names, or else the default one. QEMU reads the flash only as it starts, so the supervisor looks again when a guest restarts itself, and ends it if the keys are then needed.
+
+A guest that 9656ac03 had made had the same PCR 7 after the upgrade and a new boot. It then changed to a shim with only the new signature and restarted itself, and came up with Secure Boot after one more boot.

@@ -8,6 +8,6 @@
 
 **Fix.** If no listed place has the area, the boot searches the disk from its end. A rollback after which the old and the new area would overlap is refused. [The design](../firmware-follows-the-disk.md) has the other options.
 
-**Cost.** That one boot reads the zeros above the area.
+**Cost.** That one boot reads the zeros above the area, which took 35 s for 60 GiB.
 
 **Test.** `TestTheFirmwaresStateFollowsItsDiskThroughAnyHistory`.

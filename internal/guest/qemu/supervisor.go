@@ -253,7 +253,7 @@ func (v *supervisor) run(p process.Permit) error {
 	v.uefi.resume()
 	if starting := v.qemu.starting; starting != nil {
 		v.qemu.starting = nil
-		if err := cmp.Or(<-starting, v.pinScreen()); err != nil {
+		if err := cmp.Or(v.await(starting), v.pinScreen()); err != nil {
 			return err
 		}
 	}
@@ -262,6 +262,20 @@ func (v *supervisor) run(p process.Permit) error {
 		v.uefi.inherit()
 	}
 	return err
+}
+
+// await waits for a QEMU that waits for its firmware's state. The search for that can take a while, and is no hang.
+func (v *supervisor) await(starting <-chan error) error {
+	for {
+		select {
+		case err := <-starting:
+			return err
+		case <-time.After(checkEvery):
+			if t := &v.disk.traffic; t.inFlight.Load() > 0 || t.moving() {
+				v.control.Beat(v.control.Permit())
+			}
+		}
+	}
 }
 
 // checkpoint halts the machine, unless that would take too long.

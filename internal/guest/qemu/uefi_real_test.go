@@ -65,11 +65,26 @@ func (c *terminal) types(text string) {
 	require.NoError(c, err)
 }
 
+func uefiRig(t *testing.T) *rig {
+	r := newRig(t, process.TrackAuto)
+	r.Disk, r.memory, r.args = nbdtest.NewDisk(8*mib), minUEFIMemory, "cpus = 1\nfirmware = 'uefi'"
+	return r
+}
+
+func TestAGuestThatWaitsForItsFirmwaresStateIsNotCalledHung(t *testing.T) {
+	r := uefiRig(t)
+	r.stalled.Store(true)
+	v := r.create(false)
+	v.run()
+	require.Eventually(t, func() bool { return r.waiting.Load() > 0 }, patience, time.Millisecond)
+	time.Sleep(3 * process.BeatWithin) // which is longer than a silent process has
+	require.Eventually(t, func() bool { return v.Trouble() == "" }, time.Minute, time.Millisecond)
+}
+
 // The disk is blank, so the firmware starts its own shell.
 func TestNobodyHearsOfAVariableBeforeItIsOnTheDisk(t *testing.T) {
 	const prompt, variable = "Shell> ", "setvar Note -guid 6f1c3f0e-7b0a-4c55-9d3e-2a8d5c1e4b45"
-	r := newRig(t, process.TrackAuto)
-	r.Disk, r.memory, r.args = nbdtest.NewDisk(8*mib), minUEFIMemory, "cpus = 1\nfirmware = 'uefi'"
+	r := uefiRig(t)
 	boot := func() *terminal {
 		c := &terminal{client: session.NewClient(clock.Now(), 1)}
 		c.pipe = c.client.Dial(session.Console, func() {})

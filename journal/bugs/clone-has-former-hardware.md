@@ -1,8 +1,8 @@
 # A clone took its original's earlier hardware
 
-**Found by** a tester of release 6.
+**Found by** a tester of release 6, by reading, and then shown by one of release 7.
 
-**How it showed.** By reading: after `desktop set --memory`, a clone had the old memory until another snapshot was taken or dropped.
+**How it showed.** After `desktop set --memory`, a clone had the old memory until another snapshot was taken or dropped.
 
 **Cause.** A node read the settings from the note beside its snapshots, which it rewrites only when those change.
 
