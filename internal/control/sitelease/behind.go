@@ -16,3 +16,10 @@ func (h *Holder) showsBehind(answer directory.NotLost) bool {
 	_, speaks := h.node.State().Versions()
 	return answer.For == "" || !answer.Waits && speaks > ledger.Version6
 }
+
+// mayBeBehind reports whether a site is to be asked, though this node may have its lease from a neighbour or from its last daemon.
+func (h *Holder) mayBeBehind(site cluster.Site) bool {
+	state := h.node.State()
+	behind, answered := h.behind[site]
+	return behind || !answered && state.Version >= ledger.Version6 && state.SiteLeases.Promised[site] == 0
+}

@@ -95,7 +95,7 @@ func (h *Holder) ask() {
 	h.space(others)
 	for _, site := range others {
 		news := len(contenders) > 0 && h.node.Now() >= h.due(site, part).Add(-h.slackOf(site)) // any site may have the word that one is off
-		if !h.fresh(site, part) || news || h.unnoted(site) || h.behind[site] {
+		if !h.fresh(site, part) || news || h.unnoted(site) || h.mayBeBehind(site) {
 			h.node.SendSite(site, h.turn, directory.AmILost{Nonce: r.nonce, For: self, Confirm: h.confirmed[site], Off: contenders})
 		}
 		lacking = lacking || !h.fresh(site, othersPart)
