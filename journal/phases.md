@@ -39,4 +39,4 @@ So the label keeps the range of epochs, and the export compares the replica's ow
 
 ## Patience
 
-A host gave a rollback up after a minute without both snapshots on two nodes. Hundreds at once wait in one queue of fetches, so the last would have lost their power for nothing. The minute now begins again whenever another rollback on that host gets on. That was found by reading.
+A host gave a rollback up after a minute without both snapshots on two nodes. Hundreds at once wait in one queue of fetches, so the last would have lost their power for nothing. The minute now begins again whenever another rollback on that host gets on. That was found by reading, and `TestARollbackWaitsWhileOthersOfItsHostGetOn` shows it.

@@ -10,4 +10,4 @@
 
 **Cost.** An order that waited out a fault and was then truly refused exits with 4 too, since an answer of "unavailable" does not say whether anything was done.
 
-**Test.** `TestNoOrderIsRefusedOnceATryMayHaveActed` walks every call and every code of refusal.
+**Test.** `TestNoOrderIsRefusedOnceATryMayHaveActed` walks every call and every code of refusal, and `TestANodesRefusalDoesNotSpeakForOneWhoseAnswerWasLost` has a node's part.

@@ -8,6 +8,6 @@
 
 **Fix.** A deletion depends on every aspect but three, and [every order names its own](../late-orders.md#release-7-an-order-with-no-guard-does-not-compile).
 
-**Cost.** A deletion that crosses with one of its user's orders is refused, and must be repeated. It holds once the site is in protocol version 7.
+**Cost.** A deletion that crosses with one of its user's orders is refused, and must be repeated. The new marks are kept once the site is in protocol version 7. Until then an upgraded host goes by the old ones, which cover a rollback.
 
 **Test.** `TestNoLateOrderUndoesALaterOne` and `TestAnOrderOnSnapshotsCallsOffWhatWouldUndoIt`.

@@ -74,23 +74,37 @@ func (f *Fleet) nodesToAsk(ctx context.Context, site cluster.Site) []cluster.Nod
 func AtSite[Request, Response any](ctx context.Context, f *Fleet, site cluster.Site, hedge time.Duration,
 	call method[Request, Response], request Request,
 ) (Response, error) {
-	var unanswered atomic.Bool
-	response, err := race(ctx, f.nodesToAsk(ctx, site), hedge, func(ctx context.Context, node cluster.Node) (Response, error) {
+	run := race[Response]
+	if _, isOrder := any(request).(client.Order); isOrder {
+		run = raceOrder[Response]
+	}
+	response, err := run(ctx, f.nodesToAsk(ctx, site), hedge, func(ctx context.Context, node cluster.Node) (Response, error) {
 		response, err := AtNode(ctx, f, node, call, request)
 		if err == nil {
 			answerersOf(ctx).Store(site, node)
-		} else if client.MayHaveActed(err) && !connect.IsWireError(err) {
-			unanswered.Store(true)
 		}
 		return response, err
 	})
-	if _, isOrder := any(request).(client.Order); isOrder && unanswered.Load() && client.Refused(err) { // its sender repeats it, and so knows
-		return response, fault.Unavailable("a node of site %s took the order and did not answer, and then another said: %s", site, client.Message(err))
-	}
 	if connect.CodeOf(err) == connect.CodeUnavailable && !connect.IsWireError(err) { // the site may be silent only from here
 		err = fault.TryAnother(connect.NewError(connect.CodeUnavailable, errors.New(client.Message(err))))
 	}
 	return response, err
+}
+
+// raceOrder is race, but passes on no refusal once a node has taken the order and not answered. Its sender repeats it, and so knows of the doubt.
+func raceOrder[T any](ctx context.Context, nodes []cluster.Node, hedge time.Duration, try func(context.Context, cluster.Node) (T, error)) (T, error) {
+	var unanswered atomic.Bool
+	answer, err := race(ctx, nodes, hedge, func(ctx context.Context, node cluster.Node) (T, error) {
+		answer, err := try(ctx, node)
+		if client.MayHaveActed(err) && !connect.IsWireError(err) {
+			unanswered.Store(true)
+		}
+		return answer, err
+	})
+	if unanswered.Load() && client.Refused(err) {
+		err = fault.Unavailable("one node took the order and did not answer, and then another said: %s", client.Message(err))
+	}
+	return answer, err
 }
 
 // ListAt is AtSite for a list of one site's things. A node that names its own site as unreachable has not answered.

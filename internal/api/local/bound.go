@@ -59,6 +59,11 @@ func (l *Ledger) Change(ctx context.Context, q client.DesktopOrder, c ledger.Des
 	case d.Attempt != nil:
 		return fmt.Errorf("desktop %s is %w", d.Name, ledger.ErrBusy)
 	}
+	if _, moves := c.(ledger.RequestMove); !moves && d.Presence == ledger.Resident && d.Spec.ID == o.DesktopID { // a late move is recorded as such
+		if err := o.Overtaken(d); err != nil { // by the newest rules, which a site that is being upgraded does not apply yet
+			return err
+		}
+	}
 	if request, ok := c.(ledger.Request); ok && d.Presence == ledger.Resident {
 		if err := d.Refuses(request, time.Now()); err != nil {
 			return err

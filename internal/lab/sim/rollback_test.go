@@ -3,12 +3,15 @@ package sim
 import (
 	"path"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/base/page"
+	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
 	"github.com/driftdesk/driftdesk/internal/control/copies"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/snapshots"
@@ -125,6 +128,44 @@ func TestAReplicaIsLabelledWhileItsDiskMayBeHalfRolledBack(t *testing.T) {
 		})
 		s.run(soon)
 		require.False(s, slices.ContainsFunc(s.site("a"), mixed))
+		s.d.idle = false
+	})
+}
+
+func TestARollbackWaitsWhileOthersOfItsHostGetOn(t *testing.T) {
+	playPast(t, realDays, threeOfThree, func(s stage) {
+		bob := stage{s.world, s.create("bob", "a")}
+		s.rest()
+		if bob.d.record.Host.Node != "a/1" {
+			bob.d.move("a/1")
+			s.rest()
+		}
+		bob.runsOn("a/1", soon)
+		anns, bobs := s.spoilt(), bob.spoilt()
+		served := s.net.listen(func(p packet) bool { o, ok := p.msg.(snapshots.Order); return ok && o.Name == "ann" }) // as if far back in a queue
+		s.d.rollBack(anns)
+		s.run(snapshots.RollbackPatience * 2 / 3)
+		bob.d.rollBack(bobs)
+		s.run(snapshots.RollbackPatience * 2 / 3)
+		served()
+		s.d.idle, bob.d.idle = false, false
+		s.hasRolledBack()
+	})
+}
+
+func TestARollbackThatFindsNoWriterIsAbandoned(t *testing.T) {
+	playPast(t, realDays, threeOfThree, func(s stage) {
+		first := s.spoilt()
+		s.stormy = true
+		unlabelled := s.node("a/1").failDisk("takes no label", func(op memfs.Op, name string) error {
+			if op == memfs.OpWrite && strings.Contains(name, "label") {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		s.d.rollBack(first)
+		s.until("it is given up", 2*snapshots.RollbackPatience, func() bool { return s.d.record.Rollback.Stage == ledger.Abandoned })
+		unlabelled.heal()
 		s.d.idle = false
 	})
 }
