@@ -58,7 +58,7 @@ func parseVariables(flash []byte) (v variables) {
 		return v
 	}
 	at := int(le.Uint16(flash[lengthAt:]))
-	if len(flash) < at+storeHeader || string(flash[at:at+16]) != storeKind {
+	if at < lengthAt+2 || len(flash) < at+storeHeader || string(flash[at:at+16]) != storeKind {
 		return v
 	}
 	v.flash, v.start, v.end = flash, aligned(at+storeHeader), min(at+int(le.Uint32(flash[at+16:])), len(flash))
