@@ -53,7 +53,10 @@ func (d *Driver) forBoot() (guest.Accelerator, error) {
 
 func (d *Driver) forArrival(booted guest.Accelerator) (guest.Accelerator, error) {
 	switch booted {
-	case "": // its release had one setting throughout a cluster
+	case "": // its release had one setting throughout a cluster, and no "auto"
+		if d.options.Accelerator == AutoKVM {
+			return guest.Emulation, nil
+		}
 		return d.forBoot()
 	case guest.Emulation:
 		return booted, nil
