@@ -57,7 +57,13 @@ func (s *server) ListOwnDesktops(ctx context.Context, _ *apiv1.ListOwnDesktopsRe
 	}
 	ctx, evict := lifetime.Outlast(ctx) // hanging up must not free its place
 	defer evict()
-	leave, ok := s.rollCalls.line.Take(places.Neighbourhood(net.JoinHostPort(c.Address, "0")), evict)
+	holder := places.Neighbourhood(net.JoinHostPort(c.Address, "0"))
+	s.Site.Read(func(state *ledger.State) {
+		if len(state.OpenedBy(c.ID)) > 0 { // no stranger, and in a cut a whole office waits for the same silent sites
+			holder = c.ID.String()
+		}
+	})
+	leave, ok := s.rollCalls.line.Take(holder, evict)
 	defer leave()
 	if !ok || s.rollCalls.pace.Wait(ctx) != nil {
 		return nil, fault.TryAnother(connect.NewError(connect.CodeUnavailable, errCrowdedRollCall))
