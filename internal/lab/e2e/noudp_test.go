@@ -3,17 +3,25 @@
 package e2e
 
 import (
+	"context"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"os/exec"
 	"regexp"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/lab/network"
 )
@@ -30,12 +38,14 @@ func (w *world) firewall(rule string) {
 }
 
 // startProxy returns the address of an HTTP proxy on the laptop's loopback, whose connections come from the desk.
-func (w *world) startProxy() string {
+// Each tunnel takes as long to open as slow says.
+func (w *world) startProxy(slow *atomic.Int64) string {
 	proxy := &httptest.Server{Config: &http.Server{Handler: http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
 		if r.Method != http.MethodConnect || r.Header.Get("Proxy-Authorization") != "Basic YW5uOnNlc2FtZQ==" {
 			out.WriteHeader(http.StatusProxyAuthRequired)
 			return
 		}
+		_ = clock.Sleep(r.Context(), time.Duration(slow.Load())) // the dial then fails too
 		far, err := w.links().Dial(r.Context(), desk, "tcp", r.Host)
 		if err != nil {
 			out.WriteHeader(http.StatusBadGateway)
@@ -89,13 +99,41 @@ func TestConnectNeedsNoUDP(t *testing.T) {
 	require.Equal(t, []string{"south arrived"}, d.journey())
 
 	w.firewall(nothing)
-	proxy := w.startProxy()
+	var slow atomic.Int64
+	proxy := w.startProxy(&slow)
 	w.env = []string{"NO_PROXY=", "HTTPS_PROXY=http://ann:sesame@" + proxy}
 	c = user.connect("anns", "--follow=false", "--interval", "1s")
 	conn = c.dial()
 	w.must("move", "anns", "west")
 	w.works(conn)
+	slow.Store(int64(2500 * time.Millisecond))
+	w.works(user.connect("anns", "--follow=false").dial())
 	w.firewall("accept")
 	c.says(byTCP + ".*" + byUDP)
 	w.works(conn)
+}
+
+func TestAnOfficeThatIsCutOffSignsInTogether(t *testing.T) {
+	w := newWorld(t, shaped(100))
+	var office []*client.Client
+	for i := range 8 {
+		name := fmt.Sprint("user", i)
+		w.give(name, name, north)
+		user, _ := w.issue(name, desk)
+		settings := user.through("north/1").client
+		office = append(office, client.New(settings, client.WithPatience(0), client.WithDialer(func(ctx context.Context, protocol, address string) (net.Conn, error) {
+			return w.links().Dial(ctx, "north/2", protocol, address)
+		})))
+		defer office[i].Close()
+	}
+	defer w.isolate(north)()
+	var signingIn sync.WaitGroup
+	for _, user := range office {
+		signingIn.Go(func() {
+			own, err := user.ListOwnDesktops(w.soon(), new(apiv1.ListOwnDesktopsRequest))
+			assert.NoError(t, err)
+			assert.Len(t, own.GetDesktops(), 1)
+		})
+	}
+	signingIn.Wait()
 }

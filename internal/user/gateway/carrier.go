@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -19,6 +20,9 @@ const (
 
 	// tryUDPEvery spaces the attempts to return to UDP, by which a lost packet holds up no other.
 	tryUDPEvery = 3 * time.Second
+
+	// openWithin is for all the steps that open a WebSocket, through a proxy that may be slow.
+	openWithin = 10 * time.Second
 
 	// keepLine is how long a WebSocket waits for its site's next probe.
 	keepLine = 20 * time.Second
@@ -53,10 +57,13 @@ func (c *Client) open(ctx context.Context, by carrier, address string) (net.Conn
 	if by == udp {
 		return c.cfg.Dial(ctx, "udp", address)
 	}
-	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
+	// A long wait also puts off the next attempt after a cut, so it is kept for where it may be needed.
+	began, patience := time.Now(), cmp.Or(time.Duration(c.opensWithin.Load()), openWithin)
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	stream, err := c.cfg.WebSocket(ctx, address)
 	if err == nil {
+		c.opensWithin.Store(int64(min(max(2*time.Since(began), giveUpAfter), openWithin)))
 		return websock.Datagrams(stream), nil
 	} else if ctx.Err() != nil {
 		err = errSilent

@@ -94,6 +94,8 @@ type Client struct {
 	byTCP    atomic.Bool  // as in route
 	idle     idleLines
 
+	opensWithin atomic.Int64 // the patience for a WebSocket, going by the last that opened
+
 	mu       sync.Mutex // guards the rest, and the pipes of the connections
 	session  *session.Client
 	trail    Trail
