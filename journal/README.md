@@ -147,6 +147,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [lineage](lineage.md) | Telling a copy of the past from one that a restore undid |
 | [without-proof](without-proof.md) | What a node does with a mere sign of a restore |
 | [proof-of-erasure](proof-of-erasure.md) | Every path that removes a copy, and what proves that it may |
+| [going-back](going-back.md) | What a site gives up on any evidence of a restore, and what others confirm anew |
 | [twins](twins.md) | Why a desktop that restores have left at two sites waits for an operator |
 | [restores-by-the-runbook](restores-by-the-runbook.md) | What held and what broke when the runbooks for restores and power cuts were followed on real daemons |
 | [layer-copies](layer-copies.md) | Who knows where the layers are |
@@ -977,9 +978,11 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [skew-lists-private-layers](bugs/skew-lists-private-layers.md) | `image skew` said that every other site lacked an imported desktop's layer |
 | [sleep-unknown-to-senders](bugs/sleep-unknown-to-senders.md) | Senders forgot their standbys at each sleep, and the policy never heard of one |
 | [lived-day-state-differs](bugs/lived-day-state-differs.md) | Open: one cutover of the lived day had two different hashes, probably by a false alarm of the checker |
+| [offsite-list-shows-lost-copies](bugs/offsite-list-shows-lost-copies.md) | After a site's restore, others counted off-site copies that were gone |
 | [old-request-reuses-erased-id](bugs/old-request-reuses-erased-id.md) | An old call made a second desktop with an erased one's ID |
 | [one-restore-erases-desktops](bugs/one-restore-erases-desktops.md) | One site's restore erased desktops that nobody had deleted |
 | [restore-erases-moved-desktop](bugs/restore-erases-moved-desktop.md) | A restore of two sites erased a desktop that nobody had deleted |
+| [restored-sleeper-wakes-twice](bugs/restored-sleeper-wakes-twice.md) | Saved memory ran a second time after an announced restore |
 | [sleeping-guest-unreachable](bugs/sleeping-guest-unreachable.md) | Connections to a suspended guest hung, with no word |
 | [save-read-misaligned](bugs/save-read-misaligned.md) | Direct reads of sound saves failed, for a buffer that a move had returned |
 | [slow-disk-called-damaged](bugs/slow-disk-called-damaged.md) | A slow disk was said to have lost acknowledged writes |
@@ -1117,6 +1120,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [wrong-memory-until-audit](bugs/wrong-memory-until-audit.md) | Ownership passed with memory that the tracker had missed |
 | [wrong-mtu-reboots](bugs/wrong-mtu-reboots.md) | A port that dropped only large packets rebooted its desktops |
 | [sign-out-misses-a-tab](bugs/sign-out-misses-a-tab.md) | A tab that was elsewhere stayed signed in |
+| [site-recover-wakes-void-save](bugs/site-recover-wakes-void-save.md) | `site recover` woke saved memory that had been used |
 | [wrong-reasons](bugs/wrong-reasons.md) | Two reasons named the wrong cause |
 | [yes-outruns-plan](bugs/yes-outruns-plan.md) | `--yes` could give up more than the plan that was read |
 | [yes-unbound-to-plan](bugs/yes-unbound-to-plan.md) | A plan that was read on another machine did not bind `--yes` |

@@ -2,7 +2,7 @@
  * A desktop that sleeps (Z1 to Z4 of docs/dev/ownership.md). sleep_test.go lists the searches.
  *
  * Flags
- *   RESTORE  1 lets the ledger and the saves go back once, unnoticed, while the disk stays
+ *   RESTORE  1 lets the ledger and the saves go back once, unnoticed, while the disk stays; with 2 the site notices (N13)
  *   BREAK    removes one rule; sleep_test.go names each
  *
  * Abstractions
@@ -74,6 +74,7 @@ end:
   STEP(MORE && disk < MOST, RENEW; VOID; disk++)
 
   STEP(RESTORE && asleep && !backup, backup = saved; backupDisk = savedDisk)
-  STEP(backup && !restored && MORE, RENEW; VOID; restored = 1; saved = backup; savedDisk = backupDisk; copies = 2; asleep = 1)
+  STEP(RESTORE == 2 && backup && MORE, RENEW; VOID; if :: BREAK == 6 -> saved = backup; savedDisk = backupDisk; copies = 2; asleep = 1 :: else fi)
+  STEP(RESTORE == 1 && backup && !restored && MORE, RENEW; VOID; restored = 1; saved = backup; savedDisk = backupDisk; copies = 2; asleep = 1)
   od
 }

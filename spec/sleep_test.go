@@ -8,7 +8,7 @@ import "testing"
 const sleep = "sleep.pml"
 
 func TestASaveWakesOnceAndOnlyOnItsOwnDisk(t *testing.T) {
-	for _, flags := range []string{"RESTORE=0", "RESTORE=1"} {
+	for _, flags := range []string{"RESTORE=0", "RESTORE=1", "RESTORE=2"} {
 		t.Run(flags, func(t *testing.T) { holds(t, sleep, flags) })
 	}
 }
@@ -20,5 +20,6 @@ func TestEachRuleOfSleepIsNeeded(t *testing.T) {
 		{"a save from an earlier doze is taken", "", "1"},
 		{"a desktop is asleep with one copy", "", "3"},
 		{"the disk's root is not compared", "RESTORE=1", "2"},
+		{"a site that knows of its restore keeps its saves", "RESTORE=2", "1"},
 	})
 }

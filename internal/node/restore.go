@@ -74,6 +74,9 @@ func AnnounceRestore(cfg config.Node) error {
 	if err := announce(cfg, cfg.DataDir, cfg.DataDir); err != nil {
 		return err
 	}
+	if err := os.RemoveAll(inventory.Saves.In(cfg.DataDir)); err != nil { // as a backup leaves them out
+		return err
+	}
 	if err := copies.SpoilImprint(vfs.OS, cfg.Identity); err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
 	"github.com/driftdesk/driftdesk/internal/control/copies"
+	"github.com/driftdesk/driftdesk/internal/control/inventory"
 	"github.com/driftdesk/driftdesk/internal/net/config"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 	"github.com/driftdesk/driftdesk/internal/storage/mark"
@@ -101,7 +102,10 @@ func TestABackupThatIsRefusedLeavesTheFolderEmpty(t *testing.T) {
 func TestASnapshotIsAnnouncedInPlace(t *testing.T) {
 	nodes, _ := backedUp(t)
 	require.ErrorContains(t, AnnounceRestore(nodes[1]), "has no ledger")
+	saves := inventory.Saves.In(nodes[0].DataDir)
+	require.NoError(t, os.MkdirAll(saves, 0o700))
 	require.NoError(t, AnnounceRestore(nodes[0]))
+	require.NoDirExists(t, saves, "one of them may have woken since")
 	requireAnnounced(t, nodes[0])
 	has, fits := copies.Imprinted(vfs.OS, nodes[0].Identity)
 	require.True(t, has && !fits, "the roster may have gone back too")

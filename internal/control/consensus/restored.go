@@ -17,5 +17,8 @@ func (m *Member) Restored() bool {
 	return m.Outvote(func(node cluster.Node) bool { return slices.Contains(m.restored, node) })
 }
 
+// AnyRestored reports whether this member or another is starting on a restored disk.
+func (m *Member) AnyRestored() bool { return len(m.restored) > 0 }
+
 // ForgetRestores says that the ledger has recorded that, or need not.
 func (m *Member) ForgetRestores() { m.restored = nil }

@@ -110,6 +110,10 @@ func (d *Directory) Receive(from cluster.Node, msg any) {
 		d.polled(from, msg)
 	case Polled:
 		d.endPoll(msg, nil)
+	case WentBack:
+		d.wentBack(from, msg)
+	case WentBackHeard:
+		d.wentBackHeard(from.Site(), msg)
 	case Overtaken:
 		d.overtaken(msg)
 	case AmILost:

@@ -40,6 +40,7 @@ func (s *State) MayHaveForgotten() bool { return s.Gaps.Open != 0 || s.Suspicion
 func (t *txn) noteRestore() {
 	t.Gaps.Open, t.Gaps.Heard = t.Witnessing.Era, nil
 	if t.distrust(); t.Directory.Review.Round == 0 {
+		t.goBack()
 		t.leaveGap()
 	}
 }

@@ -253,6 +253,7 @@ func (s *State) apply(index, term uint64, entry []byte) (changed []string, resul
 			results = append(results, c.(Command).apply(t))
 		}
 	}
+	t.followEvidence()
 	t.relieveAll()
 	t.issueSerial()
 	slices.Sort(t.changed)

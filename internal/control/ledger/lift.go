@@ -8,6 +8,7 @@ import (
 
 // lift follows the proof that entries were lost, which may have used any of the next epochs.
 func (t *txn) lift() {
+	defer t.goBack()
 	if t.Directory.Review.Contradicted = t.Version >= Version5; t.Directory.Review.Old {
 		return
 	}
@@ -23,8 +24,8 @@ func (t *txn) lift() {
 			t.rewind(d)
 			t.reprieve(d)
 		}
-		if d.Save != nil && !d.Dozing() && d.Attempt == nil { // Z4
-			t.forfeit(d, "its site's ledger had gone back, and it may have woken meanwhile")
+		if d.Save != nil && !d.Dozing() && d.Attempt == nil && t.Version < Version7 { // which leaves this to goBack
+			t.forfeit(d, causeWentBack)
 		}
 	})
 }

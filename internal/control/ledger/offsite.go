@@ -19,6 +19,9 @@ const ActionUncovered = "desktop.offsite-lost"
 type Offsite struct {
 	Site cluster.Site `cbor:",omitempty"`
 	At   time.Time
+
+	// Unconfirmed means that it counts none since a site went back, and not because one gave the copy up.
+	Unconfirmed bool `cbor:",omitempty"`
 }
 
 // IsOther reports whether a site of the roster could hold this one's off-site copies.
@@ -98,6 +101,6 @@ func (t *txn) uncover(d *Desktop, site cluster.Site) {
 // coverByOrigin counts the disk that an arriving desktop has left behind. The ledger knows no later time that is surely before the pause.
 func (t *txn) coverByOrigin(d *Desktop, from cluster.Site) {
 	if m := d.Pending(); t.Version >= Version6 && m != nil && d.Deletion == nil && !t.LostSites[from] {
-		d.Offsite = Offsite{from, m.Requested}
+		d.Offsite = Offsite{Site: from, At: m.Requested}
 	}
 }

@@ -42,7 +42,7 @@ func TestADesktopIsUncoveredOnlyByTheSiteThatHasItsCopy(t *testing.T) {
 	f.create("ann")
 	d := f.Desktop("ann")
 	note := func(epoch cluster.Epoch, site cluster.Site) cluster.Site {
-		require.NoError(t, f.as(d, NoteOffsite{[]OffsiteNote{{"ann", epoch, Offsite{site, time.Unix(1, 0)}}}}))
+		require.NoError(t, f.as(d, NoteOffsite{[]OffsiteNote{{"ann", epoch, Offsite{Site: site, At: time.Unix(1, 0)}}}}))
 		return f.Desktop("ann").Offsite.Site
 	}
 	require.Empty(t, note(d.Epoch+1, "b"))

@@ -20,9 +20,15 @@ type Restart struct {
 	Silent  []cluster.Node
 	LockOut bool
 
+	// Doubtful means that a node which goes on has lost its copy of the ledger, or has it from a backup.
+	Doubtful bool
+
 	// Elsewhere is where other sites run desktops. It makes up for departures that were lost.
 	Elsewhere []Sighting
 }
+
+// LosesEntries reports whether an entry may have been on none of the nodes that go on, though no disk has gone back unnoticed.
+func (r Restart) LosesEntries() bool { return r.LockOut || r.Doubtful }
 
 // Left reports whether the sighting shows that a desktop has moved away, which its record does not. A namesake shows nothing.
 func (s *State) Left(seen Sighting) bool {
@@ -113,6 +119,9 @@ func (s *State) Restart(r Restart, now time.Time) {
 		}
 		t.reprieve(d)
 	})
+	if r.LosesEntries() {
+		t.goBack()
+	}
 	t.yield(slices.DeleteFunc(slices.Clone(r.Elsewhere), func(seen Sighting) bool { return !s.Left(seen) }))
 	t.Directory.Founded = false     // a lost entry may have granted a name
 	if len(t.Directory.Sites) > 0 { // or else the first daemon to join brings them

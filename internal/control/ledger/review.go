@@ -34,6 +34,9 @@ type Review struct {
 	// Copied means that two of some desktop's replicas have come back as copies of their files, which no such word outweighs.
 	Copied bool `cbor:",omitempty"`
 
+	// WentBack means that the ledger has acted on that, since the site last restarted.
+	WentBack bool `cbor:",omitempty"`
+
 	// Missing has the latest sighting here of each desktop that the ledger lacks.
 	// A site that had answered before one was added may know better, so all are asked Again.
 	Missing map[string]Sighting `cbor:",omitempty"`
@@ -77,7 +80,7 @@ func (t *txn) suspect() {
 	t.beginEra()
 	t.Refused = nil // any of them may have been claimed again
 	r := &t.Directory.Review
-	r.Round, r.Vouched, r.OperatorSaidNotRestored, r.Seeking = max(t.Index, r.Round+1), false, false, false
+	r.Round, r.Vouched, r.OperatorSaidNotRestored, r.Seeking, r.WentBack = max(t.Index, r.Round+1), false, false, false, false
 	for _, name := range t.matching(t.misplaced) {
 		r.miss(t.Desktop(name).Sighting())
 	}
@@ -150,6 +153,7 @@ func (t *txn) reviewWith(sites []cluster.Site) {
 // reviewed follows a site's answer, and ends the review after the last.
 func (t *txn) reviewed() {
 	dir := &t.Directory
+	t.followEvidence()
 	t.releaseUnbound()
 	if r := &dir.Review; len(dir.Awaited) == 0 && r.Again {
 		r.Round, r.Again = r.Round+1, false

@@ -38,6 +38,9 @@ type Save struct {
 	Accelerator  string        `cbor:",omitempty"` // that its guest booted with
 	Epoch        cluster.Epoch // in which it last ran
 	At           time.Time
+
+	// Void means that it may have been used in entries that are lost. It is given up as soon as no attempt is open.
+	Void bool `cbor:",omitempty"`
 }
 
 // A Doze is a running desktop's going to sleep. Its process stays paused until the ledger has ended that, one way or the other (Z1).
@@ -242,6 +245,7 @@ func (t *txn) followSleep(old, d *Desktop) {
 	if !d.InUse() {
 		d.Save = nil
 	}
+	t.forfeitVoid(d)
 	if d.Save != nil && !d.Dozing() { // it has no process to lose with its host
 		d.Outage = Stall{}
 	}

@@ -57,6 +57,7 @@ type State struct {
 	Witnessing Witnessing `cbor:",omitzero"`
 	Suspicion  Suspicion  `cbor:",omitzero"`
 	Gaps       Gaps       `cbor:",omitzero"`
+	Relapses   Relapses   `cbor:",omitzero"`
 
 	Users     Users                              `cbor:",omitempty"`
 	OwedUsers map[cluster.Site]map[string]uint64 `cbor:",omitempty"` // the entry since which each record is owed to each registrar

@@ -19,6 +19,8 @@ type loss struct {
 
 	// present reports whether a node is still in the given incarnation.
 	present func(cluster.Member) bool
+
+	keepsSaves bool
 }
 
 // weigh notes what a desktop stands to lose, and adds that to the risks if it is any of its writes.
@@ -49,6 +51,10 @@ func (l loss) weigh(f prose.Findings, r Risks, state *ledger.State, d *ledger.De
 		}
 	}
 	hostStays, whole := !isGone(d.Host) && l.present(d.Host) && !d.Revoked, sure >= len(d.Replicas)-1
+	memory, boot := "these lose their memory", "boot"
+	if l.keepsSaves && d.Asleep() && slices.ContainsFunc(d.Bed.Holders, func(m cluster.Member) bool { return !isGone(m) }) {
+		memory, boot = "these stay asleep", "wake"
+	}
 	switch {
 	case held == 0:
 		risk("these lose every copy of their disks")
@@ -60,12 +66,12 @@ func (l loss) weigh(f prose.Findings, r Risks, state *ledger.State, d *ledger.De
 	case whole && d.Asleep() && saved && !l.majority:
 		f.Add("these are asleep, and wake on another node with their memory", d.Name)
 	case whole:
-		f.Add("these lose their memory, and boot on another node with every acknowledged write", d.Name)
+		f.Add(memory+", and "+boot+" on another node with every acknowledged write", d.Name)
 	case held >= len(d.Replicas)-1:
-		risk("these lose their memory, and may lose acknowledged writes only if one of the disks that are left has gone back or is damaged")
+		risk(memory + ", and may lose acknowledged writes only if one of the disks that are left has gone back or is damaged")
 	default:
 		r.Add("last writes", d.Spec.ID)
-		risk("these lose their memory, and may lose acknowledged writes")
+		risk(memory + ", and may lose acknowledged writes")
 	}
 }
 
@@ -85,7 +91,7 @@ func PlanNodeLoss(state *ledger.State, nodes []cluster.Node, lost cluster.Node) 
 	}
 	found := prose.Findings{}
 	for _, d := range state.Desktops {
-		loss{gone: []cluster.Node{lost}, present: state.Live}.weigh(found, p.Risks, state, d)
+		loss{gone: []cluster.Node{lost}, present: state.Live, keepsSaves: true}.weigh(found, p.Risks, state, d)
 	}
 	for _, c := range state.Asides[lost] {
 		p.Risks.Add(RiskAside, c.ID)

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -24,6 +25,18 @@ func planWithout(silent ...cluster.Node) Plan {
 		present[m] = true
 	}
 	return PlanRestart(&Survey{Restart: ledger.Restart{Silent: silent, LockOut: len(silent) > 1}, State: state, Present: present}, Sightings{}, noneRemoved)
+}
+
+func TestThePlanSaysWhetherASleeperKeepsItsMemory(t *testing.T) {
+	for want, restart := range map[string]ledger.Restart{
+		"these stay asleep":             {Silent: []cluster.Node{"a/2"}},
+		"these lose their saved memory": {Silent: []cluster.Node{"a/3"}, Doubtful: true},
+	} {
+		state, d := ledger.NewState("a"), resident()
+		d.Stopped, d.Save, d.Bed.Holders = true, &ledger.Save{}, d.Replicas[:2]
+		state.Desktops[d.Name] = d
+		require.Contains(t, fmt.Sprint(PlanRestart(&Survey{Restart: restart, State: state}, Sightings{}, noneRemoved).Consequences), want)
+	}
 }
 
 func TestThePlanSaysWhatBecomesOfAResidentThatAnotherSiteHasSeenSince(t *testing.T) {

@@ -47,7 +47,10 @@ func PlanRestart(r *Survey, known Sightings, removed func(cluster.Node) bool) Pl
 		if d.Presence == ledger.Resident {
 			residents++
 		}
-		loss{r.Silent, r.LockOut, func(m cluster.Member) bool { return r.Present[m] }}.weigh(found, p.Risks, state, d)
+		if d.Asleep() && r.LosesEntries() {
+			found.Add("these lose their saved memory, since they may have woken meanwhile", d.Name)
+		}
+		loss{r.Silent, r.LockOut, func(m cluster.Member) bool { return r.Present[m] }, !r.LosesEntries()}.weigh(found, p.Risks, state, d)
 		if r.LockOut && state.Diskless(d, r.Silent...) {
 			found.Add("these are then reported as lost, so that 'driftdesk desktop recover' can boot their checkpoints", d.Name)
 		} else if d.WritableBy(r.Silent) {

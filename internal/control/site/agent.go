@@ -282,6 +282,7 @@ func (a *Agent) changed(names []string) {
 	}
 	a.inherits = false
 	a.directory.Follow()
+	a.outbox.Post("relapse", a.directory.Relapses)
 	a.orderRunner.follow()
 	a.balancer.follow()
 	a.mismatches.follow()

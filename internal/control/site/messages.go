@@ -38,7 +38,7 @@ var Messages = wire.NewUnion(map[byte]any{
 
 	50: directory.Claim{}, 51: directory.Taken{}, 52: directory.Notice{}, 53: directory.Noticed{}, 54: directory.Locate{}, 55: directory.Located{}, 56: access.Revoked{}, 57: access.RevokedHeard{},
 	58: directory.ListNames{}, 59: directory.NameList{}, 68: directory.Prove{}, 69: directory.Proven{}, 170: directory.Overtaken{}, 140: directory.Lodge{}, 141: directory.Lodged{}, 142: directory.Declare{}, 143: directory.Declared{},
-	186: directory.Poll{}, 187: directory.Polled{},
+	72: directory.WentBack{}, 73: directory.WentBackHeard{}, 186: directory.Poll{}, 187: directory.Polled{},
 
 	64: access.AskTokens{}, 65: access.TokenList{}, 66: access.AskAges{}, 67: access.Ages{}, 180: access.UserNews{}, 181: access.UsersHeard{},
 

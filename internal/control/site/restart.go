@@ -79,7 +79,9 @@ func (s *survey) plan() (*recovery.Survey, error) {
 	silent := slices.DeleteFunc(s.agent.group().Nodes, func(n cluster.Node) bool { // with those that were expelled while the site had no quorum
 		return slices.Contains(survivors, n) || scratch.LockedOut(n)
 	})
-	return &recovery.Survey{Restart: ledger.Restart{Silent: silent, LockOut: 2*silentVoters > voters}, Survivors: survivors, Blank: s.agent.member.Blank(), Present: s.present, State: scratch.State}, nil
+	blank := s.agent.member.Blank()
+	restart := ledger.Restart{Silent: silent, LockOut: 2*silentVoters > voters, Doubtful: len(blank) > 0 || s.agent.member.AnyRestored()}
+	return &recovery.Survey{Restart: restart, Survivors: survivors, Blank: blank, Present: s.present, State: scratch.State}, nil
 }
 
 // scratch returns an empty ledger that follows no log.

@@ -37,6 +37,8 @@ type curator struct {
 	since time.Time
 	seen  *ledger.Desktop // as last followed
 
+	relapses uint64 // likewise, the Index of the ledger's Relapses
+
 	catalog   *Catalog // the latest; nil before the first
 	surveying bool
 	surveyAt  clock.Time
@@ -72,7 +74,7 @@ func (s *Shelf) curator(name string) *curator {
 	if delete(s.curators, name); !s.curates(rec) {
 		return nil
 	}
-	c = &curator{Shelf: s, Desktop: Desktop{name, rec.Spec.ID}, since: s.node.Loop.Wall(), seen: rec, heard: map[cluster.Site]hearing{}, needs: map[ID]clock.Time{}}
+	c = &curator{Shelf: s, Desktop: Desktop{name, rec.Spec.ID}, since: s.node.Loop.Wall(), seen: rec, relapses: s.node.State().Relapses.Index, heard: map[cluster.Site]hearing{}, needs: map[ID]clock.Time{}}
 	c.alarm, s.curators[name] = loop.NewAlarm(s.node.Loop, c.step), c
 	c.surveyAt = s.node.Now().Add(restPeriods * s.cfg.Schedule.period())
 	c.slot, _ = s.cfg.Schedule.slot(c.ID, c.since)
@@ -152,7 +154,9 @@ func (c *curator) follow() {
 	if c.searches() {
 		c.stir(firstRetry + 4*c.spread())
 	}
-	if moved := rec.Offsite.Site != was.Offsite.Site || len(rec.Standbys) != len(was.Standbys) || rearranged(was, rec) || rec.Held != was.Held; moved && c.catalog != nil && len(c.catalog.Snapshots)+len(c.catalog.deleted) > 0 {
+	relapsed := c.relapses != c.node.State().Relapses.Index
+	c.relapses = c.node.State().Relapses.Index
+	if moved := relapsed || rec.Offsite.Site != was.Offsite.Site || len(rec.Standbys) != len(was.Standbys) || rearranged(was, rec) || rec.Held != was.Held; moved && c.catalog != nil && len(c.catalog.Snapshots)+len(c.catalog.deleted) > 0 {
 		c.stir(c.spread())
 	}
 }
