@@ -218,6 +218,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | [following](following.md) | When a desktop should follow its user |
 | [user-tokens](user-tokens.md) | Tokens that can be revoked without a global quorum |
 | [restored-access](restored-access.md) | Who may get in while a site cannot tell a restore from a power cut |
+| [operators-in-a-cut](operators-in-a-cut.md) | What a node takes from an operator whose revocation it may have missed |
 | [user-records](user-records.md) | A record of each user |
 | [user-generations](user-generations.md) | Telling a leaver from a newcomer of the same name |
 | [revoking-behind-a-cut](revoking-behind-a-cut.md) | How a site that is cut off refuses a credential without a signer |
@@ -783,6 +784,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [one-user-fills-gateway](bugs/one-user-fills-gateway.md) | One user could fill a gateway |
 | [one-writer-starves-boots](bugs/one-writer-starves-boots.md) | One writer starved a node's boots |
 | [choice-undoes-assignment](bugs/choice-undoes-assignment.md) | Choosing a twin undid an assignment of the other |
+| [confirm-cannot-be-corrected](bugs/confirm-cannot-be-corrected.md) | `site confirm --restored` ended nothing after a mistaken `--not-restored` |
 | [only-site-restore-revives-tokens](bugs/only-site-restore-revives-tokens.md) | A restore of a cluster's only site revived revoked tokens |
 | [page-keeps-alt-down](bugs/page-keeps-alt-down.md) | After Alt+Space, the desktop held Alt for good |
 | [poll-waits-for-old-release](bugs/poll-waits-for-old-release.md) | During an upgrade of nine or more sites, a node's first question to an old site took 4 s |
@@ -983,6 +985,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [one-restore-erases-desktops](bugs/one-restore-erases-desktops.md) | One site's restore erased desktops that nobody had deleted |
 | [restore-erases-moved-desktop](bugs/restore-erases-moved-desktop.md) | A restore of two sites erased a desktop that nobody had deleted |
 | [restored-sleeper-wakes-twice](bugs/restored-sleeper-wakes-twice.md) | Saved memory ran a second time after an announced restore |
+| [revoked-admin-slips-in-after-restore](bugs/revoked-admin-slips-in-after-restore.md) | A restored site obeyed a revoked admin once its review had ended |
 | [sleeping-guest-unreachable](bugs/sleeping-guest-unreachable.md) | Connections to a suspended guest hung, with no word |
 | [save-read-misaligned](bugs/save-read-misaligned.md) | Direct reads of sound saves failed, for a buffer that a move had returned |
 | [slow-disk-called-damaged](bugs/slow-disk-called-damaged.md) | A slow disk was said to have lost acknowledged writes |

@@ -3501,7 +3501,13 @@ components:
             - string
           title: tokens
           format: int64
-          description: How many were suspended.
+          description: How many were suspended, or had been let work again by a word that this one takes back.
+        left:
+          type: array
+          items:
+            type: string
+          title: left
+          description: The desktops that have left the site since that word. Their tokens work on until RevokeTokens ends them.
       title: ConfirmRestoreResponse
       additionalProperties: false
     driftdesk.v1.CopyCheckpointRequest:

@@ -5,6 +5,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/base/prose"
 	"github.com/driftdesk/driftdesk/internal/base/show"
 )
 
@@ -14,6 +15,7 @@ func newSiteConfirmCommand() *cobra.Command {
 		Short: "Say whether a site was restored, if no other can answer for it",
 		Long: `A site whose files have been copied or have changed owner cannot tell that from a restore, which may have brought revoked tokens back.
 If it knows of no other site, or all of those were restored too, it suspends its users' tokens until you say which it was.
+After 'node restore' it takes only --restored. That also takes back a mistaken --not-restored.
 
 If its keys' folders were copied too, it also takes no operator's order until somebody at its machines has answered for that credential.
 This command ends that, so first look at 'operator list', and revoke again whoever had been revoked.
@@ -33,6 +35,8 @@ If the cluster has other sites that were not restored, let this one reach them f
 		switch {
 		case err != nil:
 			return err
+		case len(answer.GetLeft()) > 0:
+			return exitf(exitUnreachable, "tokens ended at %s: %d; but %s have left it with theirs, so end those with 'driftdesk token revoke'", args[0], answer.GetTokens(), prose.Enumerate(answer.GetLeft()))
 		case *restored:
 			show.Line(cmd.OutOrStdout(), "tokens ended at %s: %d; give their users new ones with 'driftdesk token bulk-issue'", args[0], answer.GetTokens())
 		default:

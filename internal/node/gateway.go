@@ -41,7 +41,7 @@ func (n *node) admit(ctx context.Context, id pki.TokenID, desktop string) (clust
 	if !id.IsOperator() {
 		return auth.AdmitUser(ctx, n.site.At(loop.Low), n.cfg.Name, id, desktop)
 	}
-	if (auth.RosterCheck{Site: n.site.At(loop.Low), Members: n.mail.members, RunDir: n.cfg.RunDir, KeysDoubted: n.keys.doubted}).Opening(ctx, id) != nil {
+	if n.rosterCheck().Opening(ctx, id) != nil {
 		return "", gateway.ErrUndecided
 	}
 	err := n.checkToken(desktop, id, 0)

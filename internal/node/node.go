@@ -247,7 +247,7 @@ func (n *node) run(ctx context.Context) error {
 	g.Go(func() error { return n.watchSpace(ctx) })
 	g.Go(n.tidyDataFolder)
 	g.Go(func() error { return n.keepRunFolder(ctx) })
-	g.Go(func() error { return n.vouchForKeys(ctx) })
+	g.Go(func() error { return n.tendKeys(ctx) })
 	g.Go(func() error { return n.watchGuests(ctx) })
 	g.Go(func() error { return n.watchLayers(ctx) })
 	g.Go(func() error { return n.watchDetours(ctx) })

@@ -6,14 +6,12 @@
 
 **Cause.** One node's roster counted as a comparison.
 
-**Fix.** It takes most nodes of half of the other sites, among up to six, by the roster as it is after their answers. Once the restore shows, it takes more than half.
+**First fix.** It took most nodes of half of the other sites, among up to six, and ended as soon as those had answered. A second reader showed that sites which had been expelled whole could still win, by number or by speed, though the site that expelled them knew better.
 
-**Cost.** An operator waits if fewer are in reach, or [answers for a credential at the machine](restored-site-obeys-revoked-admin.md).
+**Fix.** Every site is asked. After a sign of a restore, most nodes of each must answer. After a mere power cut half of the sites will do, but only once the rest have had 2 s.
 
-**What is left.** So many sites that have been expelled whole, and left on, are still believed. They and the restored site hold only what they held before the expulsion, so nothing tells that from a restore with no expulsion. In a cluster of two, there is nobody else to wait for.
+**Cost.** After a restore, one silent site keeps operators out until it is declared lost, or somebody [answers for a credential at the machine](restored-site-obeys-revoked-admin.md). It holds the site's desktops already. After a power cut, a silent site delays openings by 2 s, once.
 
-**A second reader** tried to refute this, by reading it and `Keeper.Compare`. It holds if every other site of the restored roster has been expelled, as in a cluster of two.
-Otherwise it does not: the site that did the expelling is in that roster and knows, so waiting for every site would close the gap. That would let any silent site keep operators out after a restart, which is a cost and no proof.
-The comparison also ends as soon as enough have answered, so expelled sites can win while a sound one is in reach but slower, until its gossip arrives. Among more than six others, half of the six that are drawn is enough. So this stays a bug.
+**What is left.** If every other site of the restored roster has been expelled, nobody is left who knows, and nothing tells that from a restore with no expulsion.
 
-**Test.** `TestOneNodeThatMayHaveBeenExpelledConfirmsNoRoster`. `TestASiteThatMayHaveBeenExpelledWholeConfirmsNoRoster` shows what is left, and is expected to fail.
+**Tests.** `TestASiteThatMayHaveBeenExpelledWholeConfirmsNoRoster`, `TestOneNodeThatMayHaveBeenExpelledConfirmsNoRoster` and `TestASlowerSiteIsHeardOutAfterAPowerCut`.

@@ -2,8 +2,6 @@
 
 **Found by** a review of 044f7a6, from what the manual admitted.
 
-**Status** fixed for users' tokens, and open for operators' credentials and nodes.
-
 **How it showed.** `token revoke` ended with code 4, and the token opened its desktop until that site heard, or the token expired.
 
 **Cause.** A site let users in by its own ledger alone.
@@ -12,6 +10,8 @@
 
 **Cost.** A site that hears nothing behaves alike whether or not a token has been revoked, so it can refuse one only by refusing all. After 51 to 60 s of a cut, or of the other site's outage in a cluster of two, every user waits, under an alarm, until an admin runs `site recover`.
 
-**What is left.** Operators are still obeyed, since one of them must be able to end that wait. A revocation that only a minority has recorded does not bind the majority, and sites of 044f7a6 are not waited for.
+**Operators** were still obeyed until release 7, with the reason that one of them must be able to end that wait. That covers only `site recover`. A node now refuses whatever else is an admin's, and rollbacks, once it has not compared its roster with half of the sites for two minutes. A file in `run_dir` answers for one credential in one cut. [operators-in-a-cut](../operators-in-a-cut.md) has the options and the cost.
 
-**Tests.** `TestARevokedTokenStopsWorkingAtASiteThatIsCutOff` and `TestASiteThatIsAddedAndHasYetToAnswerShutsNoUserOut`. `TestASiteThatHearsNoOtherObeysNoRevokedAdmin` shows what is open.
+**What is left.** A revoked operator has those two minutes, and keeps a disk or a connection that is already open until the site hears. A revocation that only a minority has recorded does not bind the majority, and sites of 044f7a6 are not waited for.
+
+**Tests.** `TestARevokedTokenStopsWorkingAtASiteThatIsCutOff` and `TestASiteThatIsAddedAndHasYetToAnswerShutsNoUserOut`. For operators, `TestASiteThatHearsNoOtherObeysNoRevokedAdmin`, `TestOnlyTheseOrdersAreTakenInALongCut` and `TestARosterIsRecentOnlyWhileHalfOfTheSitesHaveShownTheirs`.

@@ -10656,8 +10656,10 @@ func (x *ConfirmRestoreRequest) GetSeen() string {
 
 type ConfirmRestoreResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// How many were suspended.
-	Tokens        int64 `protobuf:"varint,1,opt,name=tokens,proto3" json:"tokens,omitempty"`
+	// How many were suspended, or had been let work again by a word that this one takes back.
+	Tokens int64 `protobuf:"varint,1,opt,name=tokens,proto3" json:"tokens,omitempty"`
+	// The desktops that have left the site since that word. Their tokens work on until RevokeTokens ends them.
+	Left          []string `protobuf:"bytes,2,rep,name=left,proto3" json:"left,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -10697,6 +10699,13 @@ func (x *ConfirmRestoreResponse) GetTokens() int64 {
 		return x.Tokens
 	}
 	return 0
+}
+
+func (x *ConfirmRestoreResponse) GetLeft() []string {
+	if x != nil {
+		return x.Left
+	}
+	return nil
 }
 
 type ChooseCopyRequest struct {
@@ -19942,9 +19951,10 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1f\n" +
 	"\brestored\x18\x02 \x01(\bH\x00R\brestored\x88\x01\x01\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seenB\v\n" +
-	"\t_restored\"0\n" +
+	"\t_restored\"D\n" +
 	"\x16ConfirmRestoreResponse\x12\x16\n" +
-	"\x06tokens\x18\x01 \x01(\x03R\x06tokens\"O\n" +
+	"\x06tokens\x18\x01 \x01(\x03R\x06tokens\x12\x12\n" +
+	"\x04left\x18\x02 \x03(\tR\x04left\"O\n" +
 	"\x11ChooseCopyRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x12\n" +

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/fault"
+	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/recovery"
@@ -17,15 +18,16 @@ import (
 	"github.com/driftdesk/driftdesk/internal/net/roster"
 )
 
-// compareWithin is how long a call waits for other sites' rosters.
-const compareWithin = 2 * time.Second
+// settleEvery is how often a node looks whether its roster is in doubt, and tries to end that.
+const settleEvery = time.Second
 
 var (
 	errNoOtherRoster = errors.New("the folder of its keys is a copy, and it knows of no other site to ask")
 	errNoLaterRoster = errors.New("the folder of its keys is a copy, and no site has answered that was not restored too")
 )
 
-// A RosterCheck holds operators back while the node's roster may have been restored with its whole site, and so list credentials that have been revoked.
+// A RosterCheck holds operators back while the node's roster may list credentials that have been revoked.
+// That is so if it may have been restored with its whole site, or has been cut off from the others for a time.
 type RosterCheck struct {
 	Site    *site.Handle
 	Members *roster.Keeper
@@ -37,50 +39,104 @@ type RosterCheck struct {
 	KeysDoubted func(suspected bool) bool
 }
 
+// A doubt is what speaks against the roster at one moment. It outlasts the ledger's review, which datagrams can end while no roster gets through.
+type doubt struct {
+	others  []cluster.Site // that are not lost
+	joined  bool
+	restart uint64 // the ledger's era, which each restart of the whole site changes
+
+	review    ledger.Review
+	reviewing bool // that has yet to confirm the ledger
+	early     bool // the replicas have yet to show any sign of a restore
+
+	uncompared, copied bool // as roster.Keeper.Doubt has them
+	keysDoubted        bool
+	suspected          bool // as the ledger has these
+	mayHaveForgotten   bool
+}
+
+func (c RosterCheck) doubt() (d doubt) {
+	c.Site.Do(func() {
+		agent, state := c.Site.Agent, c.Site.Agent.State()
+		d = doubt{
+			others: ledger.Except(c.Members.Roster().Sites(), append(state.Lost(), state.Site)...), joined: agent.Joined() != 0, restart: uint64(state.Witnessing.Era),
+			review: state.Directory.Review, reviewing: state.Unconfirmed(), early: agent.Directory().SyncingNames() < recovery.StuckAfter,
+			keysDoubted: c.KeysDoubted != nil && c.KeysDoubted(state.Suspected()), suspected: state.Suspected(), mayHaveForgotten: state.MayHaveForgotten(),
+		}
+	})
+	d.uncompared, d.copied = c.Members.Doubt(d.restart)
+	return d
+}
+
+// restored reports whether there is a sign of a restore.
+func (d doubt) restored() bool {
+	return d.review.Discredited() || d.keysDoubted && d.suspected || d.joined && d.uncompared && (d.copied || d.keysDoubted)
+}
+
+// holds reports whether a call must wait for a comparison. After a sign of a restore every order must.
+// What may be a mere power cut holds back only openings, and only until an admin's 'site recover'.
+func (d doubt) holds(r right) bool {
+	excused := d.review.Old || d.review.OperatorSaidNotRestored
+	reviewing := !d.joined || d.reviewing && !excused
+	return d.restored() || reviewing && (r.opens || d.early && !r.anytime) || d.uncompared && !excused && r.opens
+}
+
+// unaided says why no other site's roster would do, if that is so.
+func (d doubt) unaided(r right) error {
+	switch {
+	case !d.keysDoubted:
+	case len(d.others) == 0:
+		return errNoOtherRoster
+	case d.mayHaveForgotten || !d.joined && (r.opens || !r.anytime):
+		return errNoLaterRoster
+	}
+	return nil
+}
+
+// Settle ends each doubt as soon as other sites answer, so that none is left for a later cut. It returns when ctx ends.
+func (c RosterCheck) Settle(ctx context.Context, failed func(error)) {
+	for ; ctx.Err() == nil; _ = clock.Sleep(ctx, settleEvery) {
+		d := c.doubt()
+		if !d.joined || !d.uncompared && !d.copied || d.uncompared && c.Members.Compare(ctx, d.others, d.restored()) != nil {
+			continue
+		}
+		if err := c.Members.EndDoubt(d.restart); err != nil {
+			failed(err)
+		}
+	}
+}
+
 // Opening is for a call by which an operator gets into desktops or the cluster, or lets others in.
 func (c RosterCheck) Opening(ctx context.Context, id pki.TokenID) error {
 	return c.confirm(ctx, id, right{opens: true})
 }
 
 // confirm fails if the call must wait for other sites' rosters, and those do not come.
-// After a sign of a restore every order must. What may be a mere power cut holds back only openings, and only until an admin's 'site recover'.
+// A long cut holds back all but the calls that keep a site going.
 func (c RosterCheck) confirm(ctx context.Context, id pki.TokenID, r right) error {
 	if r.role == pki.Viewer {
 		return nil
 	}
-	var others []cluster.Site
-	var restored bool
-	var unaided error // why no other site's roster would do
-	c.Site.Do(func() {
-		agent, state := c.Site.Agent, c.Site.Agent.State()
-		review := state.Directory.Review
-		restarted := agent.Joined() == 0 || state.Unconfirmed() && !review.Old && !review.OperatorSaidNotRestored
-		early := !r.anytime && agent.Directory().SyncingNames() < recovery.StuckAfter // the replicas have yet to show any sign
-		sites := func() []cluster.Site {
-			return ledger.Except(c.Members.Roster().Sites(), append(state.Lost(), state.Site)...)
-		}
-		doubted := c.KeysDoubted != nil && c.KeysDoubted(state.Suspected())
-		if restored = review.Discredited() || doubted && state.Suspected(); restored || restarted && (r.opens || early) {
-			others = sites()
-		}
-		switch {
-		case !doubted:
-		case len(sites()) == 0:
-			unaided = errNoOtherRoster
-		case state.MayHaveForgotten() || agent.Joined() == 0 && (r.opens || !r.anytime):
-			unaided = errNoLaterRoster
-		}
-	})
-	ctx, cancel := context.WithTimeout(ctx, compareWithin)
-	defer cancel()
-	err := c.Members.Compare(ctx, others, restored)
-	if err = cmp.Or(unaided, err); err == nil {
-		return nil
-	}
+	d, self := c.doubt(), c.Site.Agent.Self().Node
 	trusted := filepath.Join(c.RunDir, "trust-"+id.String())
-	if _, missing := os.Stat(trusted); missing == nil {
+	answered, unanswered := os.Stat(trusted)
+	var err error
+	if d.holds(r) {
+		err = c.Members.Compare(ctx, d.others, d.restored())
+	}
+	if err = cmp.Or(d.unaided(r), err); err != nil && unanswered != nil {
+		return fault.Unavailable("%s cannot rule out that a restore has brought back revoked credentials, since %v: see 'driftdesk status', "+
+			"or answer for this one by creating the file %s on each node of the site", self, err, trusted)
+	}
+	if !r.needsNews() {
 		return nil
 	}
-	return fault.Unavailable("%s cannot rule out that a restore has brought back revoked credentials, since %v: see 'driftdesk status', "+
-		"or answer for this one by creating the file %s on each node of the site", c.Site.Agent.Self().Node, err, trusted)
+	if unanswered == nil && answered.ModTime().After(c.Members.LastInTouch(d.others)) { // an older file has answered for an earlier cut
+		return nil
+	}
+	if err := c.Members.Refresh(ctx, d.others); err != nil {
+		return fault.Unavailable("%s cannot rule out that this credential has been revoked, since %v: "+
+			"wait for those, or answer for it by creating or touching the file %s on each node of the site", self, err, trusted)
+	}
+	return nil
 }

@@ -1,6 +1,8 @@
 package auth
 
 import (
+	"cmp"
+
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/net/pki"
 )
@@ -29,6 +31,14 @@ type right struct {
 
 	// opens means that an operator gets into desktops or the cluster by it, or lets others in. See RosterCheck.
 	opens bool
+
+	// A site that has long been cut off takes a helpdesk's orders and no admin's, but for these two exceptions. See RosterCheck.
+	destroys, harmless bool
+}
+
+// needsNews reports whether the call is too much to allow an operator whose revocation the site may have missed.
+func (r right) needsNews() bool {
+	return r.destroys || r.opens || !r.harmless && cmp.Or(r.role, pki.Admin) == pki.Admin
 }
 
 // rights holds the exceptions. Any other procedure is for admins alone.
@@ -80,7 +90,7 @@ var rights = map[string]right{
 
 	apiv1.DriftdeskServiceListSnapshotsProcedure:   {role: pki.Viewer, users: true},
 	apiv1.DriftdeskServiceTakeSnapshotProcedure:    {role: pki.Helpdesk, users: true},
-	apiv1.DriftdeskServiceRollBackDesktopProcedure: {role: pki.Helpdesk, users: true},
+	apiv1.DriftdeskServiceRollBackDesktopProcedure: {role: pki.Helpdesk, users: true, destroys: true},
 	apiv1.DriftdeskServiceDeleteSnapshotProcedure:  {role: pki.Admin, users: true},
 	apiv1.DriftdeskServiceCloneSnapshotProcedure:   {opens: true},
 
@@ -98,8 +108,13 @@ var rights = map[string]right{
 	apiv1.DriftdeskServiceReaddressNodeProcedure:     {anytime: true},
 	apiv1.DriftdeskServiceExpelNodeProcedure:         {anytime: true},
 	apiv1.DriftdeskServiceIssueCredentialProcedure:   {anytime: true, opens: true},
-	apiv1.DriftdeskServiceListCredentialsProcedure:   {anytime: true},
-	apiv1.DriftdeskServiceRevokeCredentialsProcedure: {anytime: true},
+	apiv1.DriftdeskServiceListCredentialsProcedure:   {anytime: true, harmless: true},
+	apiv1.DriftdeskServiceRevokeCredentialsProcedure: {anytime: true, harmless: true},
+
+	apiv1.DriftdeskServiceStartDrainProcedure:  {harmless: true},
+	apiv1.DriftdeskServiceEndDrainProcedure:    {harmless: true},
+	apiv1.DriftdeskServicePauseMovesProcedure:  {harmless: true},
+	apiv1.DriftdeskServiceRecordPauseProcedure: {harmless: true},
 }
 
 // NeedsQuorum reports whether a node refuses a procedure while its site has none.

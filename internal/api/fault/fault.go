@@ -40,6 +40,8 @@ var codes = []struct {
 	{ledger.ErrUnchosen, connect.CodeFailedPrecondition},
 	{ledger.ErrDisputed, connect.CodeFailedPrecondition},
 	{ledger.ErrSuspected, connect.CodeFailedPrecondition},
+	{ledger.ErrAnnounced, connect.CodeFailedPrecondition},
+	{ledger.ErrUnsuspected, connect.CodeFailedPrecondition},
 	{ledger.ErrNoRival, connect.CodeFailedPrecondition},
 	{ledger.ErrNotDeleted, connect.CodeFailedPrecondition},
 	{ledger.ErrExists, connect.CodeAlreadyExists},

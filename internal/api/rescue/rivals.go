@@ -125,11 +125,13 @@ func (s *Rescuer) ConfirmRestore(ctx context.Context, q *apiv1.ConfirmRestoreReq
 	if err := s.Ledger.CatchUp(ctx); err != nil {
 		return nil, err
 	}
+	word := ledger.Confirm{Restored: q.GetRestored()}
 	unread := s.Ledger.Read(func(state *ledger.State) {
-		answer.Tokens, err = int64(len(state.Suspicion.Tokens)), revision.ErrIfSuspectedAnew(q, state)
+		tokens, left := word.Concerns(state)
+		answer.Tokens, answer.Left, err = int64(len(tokens)), left, cmp.Or(revision.ErrIfSuspectedAnew(q, state), word.ErrIfUntrue(state))
 	})
 	if err := cmp.Or(unread, err); err != nil {
 		return nil, err
 	}
-	return answer, s.Ledger.Set(ctx, q, ledger.Confirm{Restored: q.GetRestored()}, string(site))
+	return answer, s.Ledger.Set(ctx, q, word, string(site))
 }

@@ -84,6 +84,7 @@ type Folders struct {
 	found      bool                       // the daemon found a folder as it started
 	copied     []string                   // those of them that the last daemon did not write
 	restored   bool                       // and so it was with the data folder
+	announced  bool                       // by an operator
 	imprint    func(vfs.FS, string) error // what that needs next; nil until the daemon has joined
 	renewing   bool                       // their imprints
 	swept      bool                       // every one of them is in use, or on its way out
@@ -105,7 +106,7 @@ func Open(node *port.Node, p Port, cfg Config) (_ *Folders, err error) {
 	if f.asides, err = openAsides(f); err != nil {
 		return nil, err
 	}
-	f.restored = copied(cfg.FS, cfg.Dir)
+	f.restored, f.announced = copied(cfg.FS, cfg.Dir), isSpoiled(cfg.FS, cfg.Dir)
 	folders, err := cfg.FS.List(f.desktopsDir())
 	f.found = len(folders) > 0
 	for _, folder := range folders {

@@ -25,6 +25,18 @@ func (h *Holding) Copied() bool {
 // Restored reports whether the data folder has been put back or copied since a daemon last joined its site on it.
 func (f *Folders) Restored() bool { return f.restored }
 
+// Announced reports whether it was MarkRestored that has made it so.
+func (f *Folders) Announced() bool { return f.announced }
+
+// spoiled is the imprint that fits no file.
+var spoiled = mark.Imprint{File: math.MaxUint64, At: time.Unix(0, 0)}.Append(nil)
+
+// isSpoiled blocks.
+func isSpoiled(fs vfs.FS, dir string) bool {
+	content, _ := vfs.ReadFile(fs, path.Join(dir, imprintFile))
+	return slices.Equal(content, spoiled)
+}
+
 // copied reports whether a folder has an imprint that does not fit. It blocks.
 func copied(fs vfs.FS, dir string) bool {
 	has, fits := Imprinted(fs, dir)
@@ -54,7 +66,7 @@ func Imprint(fs vfs.FS, dir string) error {
 
 // SpoilImprint gives a folder an imprint that fits no file. It blocks.
 func SpoilImprint(fs vfs.FS, dir string) error {
-	return vfs.WriteFile(fs, path.Join(dir, imprintFile), mark.Imprint{File: math.MaxUint64, At: time.Unix(0, 0)}.Append(nil))
+	return vfs.WriteFile(fs, path.Join(dir, imprintFile), spoiled)
 }
 
 // MarkRestored makes a data folder count as a copy until its daemon has joined, and each desktop's in it until the ledger has listed that again. It blocks.

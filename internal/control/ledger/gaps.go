@@ -50,6 +50,7 @@ func (t *txn) compareGaps(site cluster.Site, its Recollection) {
 	switch g := &t.Gaps; {
 	case g.Open != 0 && its.Sure && its.Gap == g.Known[site]:
 		g.Open, g.Heard = 0, nil
+		t.Suspicion.Announced = t.Suspicion.Announced && t.Suspected()
 	case g.Open != 0:
 		g.Heard = with(g.Heard, site, its.Gap)
 	case its.Sure && its.Gap != g.Known[site]:

@@ -58,6 +58,9 @@ type batch struct {
 	// Also in batch 0: most voters have started on disks that were restored (N11).
 	Restored bool `cbor:",omitempty"`
 
+	// Announced means that this node's folder has been marked by 'node restore'.
+	Announced bool `cbor:",omitempty"`
+
 	// Also in batch 0: about when the node stopped running desktops in its last incarnation, if it knows.
 	Stopped time.Time `cbor:",omitzero"`
 }
@@ -75,8 +78,8 @@ type Config struct {
 	// Alike, unless it is nil, reports whether all of the site's founders are known to speak this daemon's version.
 	Alike func() bool
 
-	// Restored, unless it is nil, is as in a batch.
-	Restored func() bool
+	// Restored and Announced, unless they are nil, are as in a batch.
+	Restored, Announced func() bool
 
 	// Submit offers an entry to the log, which may lose it.
 	Submit func([]byte)
@@ -131,7 +134,7 @@ func (l *Ledger) Join(unbacked uint64, met ...cluster.Member) {
 	if l.Joined() == 0 {
 		cold := !slices.ContainsFunc(append(met, l.cfg.Self), func(m cluster.Member) bool { return l.Member(m.Node) == m })
 		partial := !cold && unbacked != 0 && l.Version >= Version5 && l.Lineage.BranchAt(lineage.Index(unbacked)) == l.Lineage.Tip() // or another join has begun the review
-		l.submit(batch{After: l.Nodes[l.cfg.Self.Node].Joined, Release: l.cfg.Release, Version: l.speaks, Memory: l.cfg.Memory, Sites: l.cfg.Sites, Cold: cold && !l.founding(), Partial: partial, Restored: l.cfg.Restored != nil && l.cfg.Restored(), Stopped: l.cfg.Stopped})
+		l.submit(batch{After: l.Nodes[l.cfg.Self.Node].Joined, Release: l.cfg.Release, Version: l.speaks, Memory: l.cfg.Memory, Sites: l.cfg.Sites, Cold: cold && !l.founding(), Partial: partial, Restored: l.cfg.Restored != nil && l.cfg.Restored(), Announced: l.cfg.Announced != nil && l.cfg.Announced(), Stopped: l.cfg.Stopped})
 	}
 }
 
@@ -231,6 +234,9 @@ func (s *State) apply(index, term uint64, entry []byte) (changed []string, resul
 			t.noteRestore()
 		} else if b.Restored && recordsGaps && (b.Cold || b.Partial) {
 			t.noteRestore()
+		}
+		if b.Announced {
+			t.noteAnnounced()
 		}
 	case b.Daemon == n.Daemon && b.Number == n.Batch+1:
 		n.Batch, n.Unheard = n.Batch+1, false

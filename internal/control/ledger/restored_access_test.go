@@ -89,6 +89,21 @@ func TestAnOnlySiteSuspendsItsTokensUntilAnOperatorSaysWhetherItWasRestored(t *t
 	}
 }
 
+func TestAWordThatIsTakenBackNamesTheDesktopsThatHaveLeftSince(t *testing.T) {
+	f, old, _ := suspecting(t)
+	f.upgraded().do(Confirm{})
+	(&txn{State: f.State}).surrender(Sighting{Name: "ann", ID: "ann0", Site: "b", Epoch: 99})
+	tokens, left := Confirm{Restored: true}.Concerns(f.State)
+	require.Equal(t, []pki.TokenID{old}, tokens)
+	require.Equal(t, []string{"ann"}, left)
+}
+
+func TestALedgerThatKeepsNoEarlierWordDoesNotClaimToTakeItBack(t *testing.T) {
+	f, _, _ := suspecting(t)
+	f.do(Confirm{})
+	require.ErrorIs(t, Confirm{Restored: true}.ErrIfUntrue(f.State), ErrUnsuspected)
+}
+
 func TestARestoreOfTheFirstSiteEndsNoTokenElsewhere(t *testing.T) {
 	f, old, _ := suspecting(t)
 	f.do(AddSites{[]cluster.Site{"b"}})

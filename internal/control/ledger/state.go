@@ -56,6 +56,7 @@ type State struct {
 
 	Witnessing Witnessing `cbor:",omitzero"`
 	Suspicion  Suspicion  `cbor:",omitzero"`
+	Denial     Denial     `cbor:",omitzero"`
 	Gaps       Gaps       `cbor:",omitzero"`
 	Relapses   Relapses   `cbor:",omitzero"`
 

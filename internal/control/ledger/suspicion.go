@@ -20,7 +20,23 @@ type Suspicion struct {
 
 	// Everywhere means that the site has others, and all of them have been restored too.
 	Everywhere bool `cbor:",omitempty"`
+
+	// Announced means that 'node restore' has marked a node's folder, so that this is no mere sign. It may be set before Since.
+	Announced bool `cbor:",omitempty"`
 }
+
+// A Denial is what an operator's word that the site was not restored has let go, in case they take that back. Its slices are replaced, never changed.
+type Denial struct {
+	Tokens     []pki.TokenID `cbor:",omitempty"` // as in a Suspicion
+	Everywhere bool          `cbor:",omitempty"` // likewise
+	Opened     []string      `cbor:",omitempty"` // the desktops that listed those; sorted
+}
+
+// ErrAnnounced refuses the word that a site was not restored.
+var ErrAnnounced = errors.New("was restored, as 'driftdesk node restore' has recorded, so only --restored ends its wait")
+
+// ErrUnsuspected refuses the word that a site was restored, if its ledger may have forgotten an earlier word to the contrary.
+var ErrUnsuspected = errors.New("has no suspended tokens to end: if you said --not-restored by mistake, end its users' tokens with 'driftdesk token revoke'")
 
 // ErrSuspected refuses what would take a suspended token to another site.
 var ErrSuspected = errors.New("may have been restored, and waits for 'driftdesk site confirm'")
@@ -53,8 +69,7 @@ func (t *txn) suspend() {
 	if len(t.Revoked.Unwitnessed) > 0 {
 		t.note(Event{Action: "site.suspected", Subject: string(t.Site), Detail: "its users' tokens are suspended, since it may have been restored and no other site knows which had been revoked"})
 	}
-	all := slices.SortedFunc(slices.Values(slices.Concat(t.Suspicion.Tokens, t.Revoked.Unwitnessed)), compareTokens)
-	t.Suspicion.Since, t.Suspicion.Tokens, t.Revoked.Unwitnessed = t.now, slices.Compact(all), nil
+	t.Suspicion.Since, t.Suspicion.Tokens, t.Revoked.Unwitnessed = t.now, unionOf(t.Suspicion.Tokens, t.Revoked.Unwitnessed), nil
 }
 
 // noteCopied follows distrust, with the desktop that gave the sign.
@@ -69,20 +84,61 @@ type Confirm struct{ Restored bool }
 
 func (Confirm) needs() int { return Version6 }
 
+// Concerns returns the tokens that the word ends or lets work again. For one that takes a Denial back, it also returns the desktops that have left with them.
+func (c Confirm) Concerns(s *State) (tokens []pki.TokenID, left []string) {
+	if !c.Restored {
+		return s.Suspicion.Tokens, nil
+	}
+	left = slices.DeleteFunc(slices.Clone(s.Denial.Opened), func(name string) bool { return s.Desktop(name).Presence != Away })
+	return unionOf(s.Suspicion.Tokens, s.Denial.Tokens), left
+}
+
+// ErrIfUntrue refuses a word that the ledger knows to be false, or could not act on. Only Version7 applies it by itself.
+func (c Confirm) ErrIfUntrue(s *State) error {
+	switch {
+	case !c.Restored && s.Suspected() && s.Suspicion.Announced:
+		return fmt.Errorf("site %s %w", s.Site, ErrAnnounced)
+	case c.Restored && !s.Suspected() && s.Version < Version7:
+		return fmt.Errorf("site %s %w", s.Site, ErrUnsuspected)
+	}
+	return nil
+}
+
 func (c Confirm) apply(t *txn) error {
+	if err := c.ErrIfUntrue(t.State); err != nil && t.Version >= Version7 {
+		return err
+	}
 	was := t.Suspicion
+	was.Tokens, _ = c.Concerns(t.State)
+	lists := func(d *Desktop) bool {
+		return slices.ContainsFunc(d.Tokens, func(token Token) bool { return !token.Revoked && was.Covers(token.ID) })
+	}
 	switch {
 	case !c.Restored:
 		t.editAll(func(d *Desktop) bool { return slices.Contains(was.Desktops, d.Name) }, func(d *Desktop) { d.Doubted = time.Time{} })
-	case len(t.Directory.Sites) <= 1 || was.Everywhere:
+		if old := t.Denial; t.Version >= Version7 && t.Suspected() {
+			t.Denial = Denial{unionOf(old.Tokens, was.Tokens), old.Everywhere || was.Everywhere, slices.Compact(slices.Sorted(slices.Values(slices.Concat(old.Opened, t.matching(lists)))))}
+		}
+	case len(t.Directory.Sites) <= 1 || was.Everywhere || t.Denial.Everywhere:
 		t.revokeAll(was.Tokens)
 	default: // the sites that it has found since know of revocations, and their desktops were not restored
-		t.editAll(func(d *Desktop) bool { return t.ErrIfSuspended(d) != nil }, func(d *Desktop) {
+		t.editAll(lists, func(d *Desktop) {
 			d.Tokens = slices.DeleteFunc(d.Tokens, func(token Token) bool { return was.Covers(token.ID) })
 		})
 	}
-	t.Suspicion = Suspicion{}
+	if t.Suspicion = (Suspicion{Announced: was.Announced && !t.Suspected()}); c.Restored {
+		t.Denial = Denial{}
+	}
 	return nil
+}
+
+// noteAnnounced follows the join of a node whose folder 'node restore' has marked. That says nothing of a site that has no gap.
+func (t *txn) noteAnnounced() {
+	t.Suspicion.Announced = t.Version >= Version7 && (t.Suspected() || t.Gaps.Open != 0)
+}
+
+func unionOf(a, b []pki.TokenID) []pki.TokenID {
+	return slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(a, b)), compareTokens))
 }
 
 func (t *txn) revokeAll(tokens []pki.TokenID) {

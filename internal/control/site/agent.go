@@ -128,7 +128,7 @@ func Open(cfg Config) (*Agent, error) {
 		Submit:   func(entry []byte) { a.member.Submit(entry) },
 		Changed:  a.changed,
 		Alike:    func() bool { return a.member.Alike() },
-		Restored: func() bool { return a.member.Restored() },
+		Restored: func() bool { return a.member.Restored() }, Announced: func() bool { return a.folders.Announced() },
 	})
 	if a.spills.FS, a.spills.Limit = cfg.SpillFS, cfg.SpillLimit; !cfg.Intact {
 		if err := cmp.Or(cfg.SpillFS.RemoveAll(cfg.SpillDir), cfg.SpillFS.RemoveAll(cfg.MarkDir)); err != nil {

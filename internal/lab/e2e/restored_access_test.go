@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"context"
+	"encoding/json"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,8 +19,8 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
-	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 	"github.com/driftdesk/driftdesk/internal/net/config"
+	"github.com/driftdesk/driftdesk/internal/net/roster"
 	"github.com/driftdesk/driftdesk/internal/user/gateway"
 )
 
@@ -125,12 +126,41 @@ func TestASiteThatHearsNoOtherObeysNoRevokedAdmin(t *testing.T) {
 	f.expect(0, "operator", "issue", "ana", "--role", "admin", "--out", ana)
 	ana, f.admin = f.through("south/1", ana), f.through("north/1", f.admin)
 	f.eventually(func(c *assert.CollectT) { assert.Zero(c, f.as(ana, "image", "list").code) })
+	helpdesk, raw, out := filepath.Join(f.dir, "hal.toml"), f.write("base.raw", baseImage(baseKey)), filepath.Join(f.dir, "out.toml")
+	f.expect(0, "operator", "issue", "hal", "--role", "helpdesk", "--out", helpdesk)
+	f.expect(0, "image", "import", raw, "--name", "base", "--site", "south")
+	f.expect(0, "desktop", "create", "alice", "--image", "base", "--memory", "1MiB", "--workload", "off", "--site", "south", "--user", "alice")
+	f.expect(0, "token", "issue", "alice", "--out", filepath.Join(f.dir, "alice.toml"))
+	local := f.through("south/1", f.admin)
+	defer f.as(local, "desktop", "delete", "alice") // since it would outlive its daemon
 	f.stop(alone...)
 	f.expect(unreachable, "operator", "revoke", "ana")
 	f.stop(rest...)
-	for _, node := range alone {
+	for _, node := range alone { // as if the cut had lasted
+		cfg, err := config.Load(f.machine(node).path("node.toml"))
+		require.NoError(t, err)
+		contacts, err := json.Marshal(roster.Contacts{Sites: map[cluster.Site]time.Time{north: time.Now().Add(-roster.RecentFor)}})
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(filepath.Join(cfg.Identity, roster.ContactsFile), contacts, 0o600))
 		f.start(node)
 	}
-	imported := f.as(ana, "image", "import", f.write("base.raw", baseImage(baseKey)), "--name", "base", "--site", "south", "--retry-for", patience.String())
-	openbug.Shows(t, "revocation-misses-cut-off-site", func(t openbug.T) { require.NotZero(t, imported.code) })
+	restarted := f.as(f.through("south/1", helpdesk), "desktop", "restart", "alice", "--retry-for", patience.String())
+	require.Zero(t, restarted.code, restarted.stderr)
+	for _, call := range [][]string{
+		{"image", "import", raw, "--name", "other", "--site", "south"}, {"desktop", "export", "alice", out}, {"token", "issue", "alice", "--out", out},
+		{"desktop", "delete", "alice", "--here-only"}, {"site", "declare-lost", "north", "--yes", "--any-plan"},
+	} {
+		require.Contains(t, f.as(ana, append(call, "--retry-for", "0s")...).stderr, "cannot rule out that this credential has been revoked", call)
+	}
+
+	refusal := f.as(local, "desktop", "export", "alice", out, "--retry-for", "0s").stderr
+	for _, node := range alone {
+		require.NoError(t, os.WriteFile(f.machine(node).path("run/"+regexp.MustCompile(`trust-\S+`).FindString(refusal)), nil, 0o600), refusal)
+	}
+	exported := f.as(local, "desktop", "export", "alice", out)
+	require.Zero(t, exported.code, exported.stderr)
+	for _, node := range rest {
+		f.start(node)
+	}
+	f.eventually(func(c *assert.CollectT) { assert.Contains(c, f.as(ana, "image", "list").stderr, "revoked") })
 }

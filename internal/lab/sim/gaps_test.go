@@ -90,13 +90,37 @@ func TestASiteThatHasForgottenARevocationNeverAnswersForIt(t *testing.T) {
 	cfg, others := sitesOf(2)
 	playOn(t, cfg, *plays, func(s stage) {
 		token := s.issueAtA()
-		backup := s.backsUpAll(fromAnnounced)
+		backup := s.backsUpAll(fromCopy)
 		s.revokesEverywhere(token)
 		backup.restores(others...)
 		s.command("b", ledger.Confirm{})
 		backup.restores()
 		require.False(s, s.opens(token))
 	})
+}
+
+func TestAFalseWordOnARestoreIsRefusedOrCanBeTakenBack(t *testing.T) {
+	for name, sites := range map[string]int{"the only site": 1, "every site": 2} {
+		for how, putBack := range map[string]func(*node, *memfs.FS){"announced": fromAnnounced, "copied": fromCopy} {
+			t.Run(name+", "+how, func(t *testing.T) {
+				cfg, others := sitesOf(sites)
+				playOn(t, cfg, *plays, func(s stage) {
+					token := s.issueAtA()
+					backup, announced := s.backsUpAll(putBack), how == "announced"
+					s.revokesEverywhere(token)
+					backup.restores(others...)
+					if err := s.wait(s.order(&order{site: "a", command: ledger.Confirm{}})); announced {
+						require.ErrorIs(s, err, ledger.ErrAnnounced)
+					}
+					s.run(time.Second)
+					require.Equal(s, !announced, s.opens(token))
+					s.command("a", ledger.Confirm{Restored: true})
+					s.run(time.Second)
+					require.False(s, s.opens(token))
+				})
+			})
+		}
+	}
 }
 
 func TestASiteThatMayHaveForgottenPassesNoTokenOn(t *testing.T) {
@@ -134,7 +158,7 @@ func TestALaterBackupKnowsWhatTheOthersHaveForgotten(t *testing.T) {
 	cfg, others := sitesOf(2)
 	playOn(t, cfg, *plays, func(s stage) {
 		token := s.issueAtA()
-		s.backsUpAll(fromAnnounced).restores(others...)
+		s.backsUpAll(fromCopy).restores(others...)
 		s.command("a", ledger.Confirm{})
 		s.command("b", ledger.Confirm{})
 		s.run(time.Second)

@@ -51,6 +51,9 @@ func (k *Keeper) gossip(ctx context.Context) {
 				nodes = v.Nodes(k.self.Site())
 			}
 			k.tell(v, k.anyOf(nodes, 1)...)
+			for _, node := range k.anyOf(k.overdue(v), 1) {
+				k.askDigest(node)
+			}
 		case <-v.Stale:
 			v, changed = k.View(), true
 		case <-ctx.Done():
@@ -104,6 +107,7 @@ func (k *Keeper) Receive(from cluster.Node, payload []byte) {
 	switch theirs, ok := message.(digest); {
 	case ok && theirs == v.digest:
 		k.matched.Store(from, theirs)
+		k.noteLevel(from)
 	case ok && theirs.Count < v.digest.Count:
 		k.tell(v, from)
 	default:
@@ -151,7 +155,11 @@ func (k *Keeper) Pull(ctx context.Context, from cluster.Node) error {
 	if err != nil {
 		return err
 	}
-	return k.add(answer.Entries)
+	err = k.add(answer.Entries)
+	if v := k.View(); !slices.ContainsFunc(answer.Entries, func(signed []byte) bool { return v.entries[idOf(signed)].signed == nil }) { // even if they could not be saved
+		k.noteLevel(from)
+	}
+	return err
 }
 
 // Farewell returns a datagram for a removed node's Keeper, which proves that to it and says nothing else.

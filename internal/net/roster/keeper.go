@@ -8,8 +8,10 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -56,7 +58,9 @@ type Keeper struct {
 	hails   sync.Map   // by site
 	lags    sync.Map   // likewise
 
-	compared sync.Map // the sites with which Compare has succeeded
+	level    sync.Map    // the nodes with which the book has been level since this daemon started
+	heardOut atomic.Bool // half of the sites have answered a comparison, and the rest have had their time
+	contacts contacts
 }
 
 // NewKeeper returns a Keeper that answers other nodes as soon as the transport runs.
@@ -68,7 +72,9 @@ func NewKeeper(cfg Config) *Keeper {
 }
 
 func newKeeper(cfg Config) *Keeper {
-	return &Keeper{Book: cfg.Book, cfg: cfg, self: cfg.Identity.Node(), rumours: make(chan rumour, maxRumours)}
+	k := &Keeper{Book: cfg.Book, cfg: cfg, self: cfg.Identity.Node(), rumours: make(chan rumour, maxRumours)}
+	k.contacts.load(filepath.Join(filepath.Dir(k.path), ContactsFile))
+	return k
 }
 
 // Run works until ctx ends, which is no error.
@@ -108,6 +114,9 @@ func (k *Keeper) tend(ctx context.Context) {
 		}
 		if err != nil {
 			k.cfg.Log.Error("changes to the roster would not outlive this daemon", "error", err)
+		}
+		if err := k.contacts.save(); err != nil {
+			k.cfg.Log.Warn("cannot record when the roster was last compared", "error", err)
 		}
 		if now, holders := time.Now(), len(k.View().holders); k.renewalDue() && (now.After(retry) || holders > asked) {
 			retry, asked = now.Add(renewRetry), holders
