@@ -159,7 +159,7 @@ func (s *reaper) purges() (letters []outbox.Letter) {
 			purge.Descent, purge.Resumptions = rec.Descent(), rec.Resumptions
 		}
 		for _, site := range e.Sites {
-			purge.Offsite = !e.Deleted && rec.Spec.ID == e.ID && rec.Offsite.Site == site
+			purge.Offsite = !e.Deleted && rec.Spec.ID == e.ID && (rec.Offsite.Site == site || rec.Offsite.Unconfirmed == site)
 			letters = append(letters, outbox.Letter{To: site, About: deletion{e.Key(), e.Epoch}, Message: purge})
 		}
 	}

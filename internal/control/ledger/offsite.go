@@ -20,8 +20,8 @@ type Offsite struct {
 	Site cluster.Site `cbor:",omitempty"`
 	At   time.Time
 
-	// Unconfirmed means that it counts none since a site went back, and not because one gave the copy up.
-	Unconfirmed bool `cbor:",omitempty"`
+	// Unconfirmed is the site of a copy that does not count since one of the two sites went back, and that may still be there.
+	Unconfirmed cluster.Site `cbor:",omitempty"`
 }
 
 // IsOther reports whether a site of the roster could hold this one's off-site copies.

@@ -81,7 +81,7 @@ func (t *txn) forfeitVoid(d *Desktop) {
 
 func (d *Desktop) doubtOffsite(now time.Time) {
 	if d.Offsite.Site != "" {
-		d.Offsite = Offsite{At: now, Unconfirmed: true}
+		d.Offsite = Offsite{At: now, Unconfirmed: d.Offsite.Site}
 	}
 }
 

@@ -81,7 +81,7 @@ func (c *cover) follow(now time.Time, recorded ledger.Offsite) {
 	if recorded == c.recorded {
 		return
 	}
-	if recorded.Site == "" && !recorded.Unconfirmed && c.holder != "" && c.holder == c.recorded.Site { // it was evicted, and would be again
+	if recorded.Site == "" && recorded.Unconfirmed == "" && c.holder != "" && c.holder == c.recorded.Site { // it was evicted, and would be again
 		c.choice.PassOver(now, c.schedule.Goal, c.holder)
 	}
 	c.recorded = recorded
