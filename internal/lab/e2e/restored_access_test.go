@@ -144,8 +144,10 @@ func TestASiteThatHearsNoOtherObeysNoRevokedAdmin(t *testing.T) {
 		require.NoError(t, os.WriteFile(filepath.Join(cfg.Identity, roster.ContactsFile), contacts, 0o600))
 		f.start(node)
 	}
-	restarted := f.as(f.through("south/1", helpdesk), "desktop", "restart", "alice", "--retry-for", patience.String())
-	require.Zero(t, restarted.code, restarted.stderr)
+	for _, verb := range []string{"stop", "start"} {
+		done := f.as(f.through("south/1", helpdesk), "desktop", verb, "alice", "--retry-for", patience.String())
+		require.Zero(t, done.code, done.stderr)
+	}
 	for _, call := range [][]string{
 		{"image", "import", raw, "--name", "other", "--site", "south"}, {"desktop", "export", "alice", out}, {"token", "issue", "alice", "--out", out},
 		{"desktop", "delete", "alice", "--here-only"}, {"site", "declare-lost", "north", "--yes", "--any-plan"},
