@@ -409,7 +409,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [client-sticks-to-node-without-quorum](bugs/client-sticks-to-node-without-quorum.md) | A client kept asking a node without a quorum |
 | [clients-stick-to-site-that-cannot-reach-desktop](bugs/clients-stick-to-site-that-cannot-reach-desktop.md) | `connect` and `disk serve` stayed with a node that could not reach the desktop's site |
 | [clients-trust-expelled-node](bugs/clients-trust-expelled-node.md) | Clients trusted an expelled node for up to 180 days |
-| [clock-ahead-forgets-tokens](bugs/clock-ahead-forgets-tokens.md) | A clock that was briefly ahead made a site forget tokens and revocations |
+| [clock-ahead-forgets-tokens](bugs/clock-ahead-forgets-tokens.md) | Clocks that were briefly ahead made a site forget live tokens |
 | [clock-ahead-locks-clients-out](bugs/clock-ahead-locks-clients-out.md) | A clock that was briefly ahead locked clients out for months |
 | [clock-stands-still](bugs/clock-stands-still.md) | A node whose clock stood still runs a stale desktop |
 | [clone-has-former-hardware](bugs/clone-has-former-hardware.md) | A clone took its original's earlier hardware |

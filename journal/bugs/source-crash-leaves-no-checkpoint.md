@@ -18,5 +18,6 @@
 The source does not then know the disk's position, and takes one after all that it gave out, which errs towards setting the checkpoint aside. The time is by the destination's clock, since that host acknowledged the next write.
 
 Holding RELEASE back until the entry was committed would have been simpler. But a source whose ledger is slow could then move nothing away, not even to rescue it.
-If the source's host ends and the destination also settles by a poll, as when its own host has failed, there is still no checkpoint until the next copy, and `desktop show` lists none.
 `TestASourceKeepsACheckpointThoughItsHostEndsBeforeItsLedgerHasHeardOfThePause` has the case.
+
+**If the destination's host fails too,** its site settles by a poll, and nobody knows the root. Release 6 still counted the disk at the source as the off-site copy, so `offsite list` was wrong, and no copy was due for half an hour. Such an arrival now counts none, and its copy is due within ten minutes, at the same site, which has nearly all of it. The cost is that wait for a source which did keep a checkpoint. The test is `TestNoCopyIsCountedAtASourceIfBothHostsEndInTheCutover`.

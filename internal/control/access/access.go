@@ -41,6 +41,7 @@ type Guard struct {
 	port Port
 	cfg  Config
 
+	timer      timer
 	tokenAges  tokenAges
 	suspended  map[pki.TokenID]clock.Time // until when
 	strangers  map[visit]finding
@@ -68,6 +69,7 @@ func (g *Guard) FollowDesktop(d *ledger.Desktop) {
 // Follow is called after each change to the ledger, once FollowDesktop has been for each record that changed.
 func (g *Guard) Follow() {
 	g.noteAges()
+	g.timer.follow(g.node)
 	if len(g.node.State().Revoked.Owed) > 0 {
 		g.cfg.Outbox.PostSoon("revocations", g.revocationLetters)
 	}

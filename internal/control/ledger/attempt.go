@@ -261,7 +261,9 @@ func (t *txn) arrive(d *Desktop, a *Attempt, handed Handed) {
 	d.Presence, d.Site, d.Epoch, d.Term = Resident, t.Site, a.Epoch, a.Term()
 	if a.From.Node.Site() != t.Site {
 		t.land(d)
-		t.coverByOrigin(d, a.From.Node.Site())
+		if t.coverByOrigin(d, a.From.Node.Site()); handed == (Handed{}) && t.Version >= Version7 { // if the source's host has failed too, nobody knows which disk to keep there
+			d.doubtOffsite(t.now)
+		}
 	}
 	d.Host, d.Revoked, d.Shunned = a.Replicas[0], a.Revoked, nil
 	d.Floor, d.Stopped, d.Started, d.Overlap = a.Floor, a.Stopped, true, 0

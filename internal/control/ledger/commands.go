@@ -11,7 +11,7 @@ var commands = wire.NewUnion(map[byte]any{
 	40: Keep{}, 41: Discard{}, 42: Open{}, 43: Accept{}, 44: Close{}, 45: Bar{}, 46: Forget{}, 47: Shift{}, 48: Withdraw{}, 49: Cede{},
 	150: Lapse{},
 	155: NoteAccepted{}, 156: NoteUnknown{}, 157: AwaitListeners{}, 158: Reconsider{}, 159: NotePause{},
-	50: Register{}, 51: Learn{}, 52: Told{}, 53: Enrol{}, 54: NoteRelapse{}, 55: RelapseHeard{},
+	50: Register{}, 51: Learn{}, 52: Told{}, 53: Enrol{}, 54: NoteRelapse{}, 55: RelapseHeard{}, 56: CountTime{},
 	60: SetUser{}, 61: AddToken{}, 62: SetPin{}, 63: Revoke{}, 64: Delivered{}, 66: Inherit{},
 	70: StartDrain{}, 71: EndDrain{}, 72: Evacuate{}, 73: SetPause{}, 74: PauseDelivered{},
 	80: ForgetImage{}, 81: BeginUpload{}, 82: EndUpload{}, 83: SetUnstored{},

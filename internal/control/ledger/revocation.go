@@ -64,6 +64,9 @@ type Revocations struct {
 	// Dates has each node's date when it last changed these or a user's record.
 	Dates map[cluster.Node]time.Time `cbor:",omitempty"`
 
+	// Counted is a date that the nodes' monotonic clocks have reached too, from Version7 on.
+	Counted Counted `cbor:",omitzero"`
+
 	// Unwitnessed are the tokens that were live when the whole site last restarted, unless another has answered since. The slice is replaced, never changed.
 	Unwitnessed []pki.TokenID `cbor:",omitempty"`
 }
@@ -125,18 +128,6 @@ func (c Revoke) apply(t *txn) error {
 	maps.DeleteFunc(t.Revoked.UserGrounds, func(user string, _ *SignedOrder) bool { return known.Users[user].IsZero() })
 	t.forgetSweeps(past)
 	return nil
-}
-
-// surelyPast returns a date that two nodes' clocks have reached. Only that lets anything be forgotten, since one may be ahead.
-func (t *txn) surelyPast() time.Time {
-	if t.Version < Version5 {
-		return t.now
-	}
-	t.Revoked.Dates = with(t.Revoked.Dates, t.by.Node, t.now)
-	if dates := slices.SortedFunc(maps.Values(t.Revoked.Dates), time.Time.Compare); len(dates) > 1 {
-		return dates[len(dates)-2]
-	}
-	return time.Time{}
 }
 
 func (t *txn) owe(r Revocation, sites []cluster.Site) {

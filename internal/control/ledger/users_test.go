@@ -35,6 +35,7 @@ func TestAUsersRecordFollowsRevocationsAndExpiry(t *testing.T) {
 	require.NoError(t, f.at(0, Revoke{Revocations: []Revocation{{Token: id}}}))
 	require.NoError(t, f.at(0, news))
 	require.Equal(t, Banned, f.recorded(id))
+	require.NoError(t, f.at(25*time.Hour, CountTime{f.Revoked.Counted.Index, 25 * time.Hour}))
 	require.NoError(t, f.at(25*time.Hour, Revoke{}))
 	require.NoError(t, f.tryAt(noon.Add(25*time.Hour), "a/2", Revoke{}))
 	require.Nil(t, f.Users)

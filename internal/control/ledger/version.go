@@ -78,6 +78,7 @@ func (t *txn) raise(founding bool) {
 	if len(t.Lineage) == 0 && t.Version >= Version4 {
 		t.beginLineages()
 	}
+	t.beginCounting()
 	t.registerAll()
 	if t.Version >= Version5 {
 		t.editAll(func(d *Desktop) bool { return d.Presence == Resident && d.Trashed != 0 }, t.noteKept)

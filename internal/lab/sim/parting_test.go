@@ -72,6 +72,27 @@ func TestASourceKeepsACheckpointThoughItsHostEndsBeforeItsLedgerHasHeardOfThePau
 	})
 }
 
+func TestNoCopyIsCountedAtASourceIfBothHostsEndInTheCutover(t *testing.T) {
+	playOn(t, withStandbys, *plays, func(s stage) {
+		s.stormy = true
+		source := s.d.last.node
+		entries := lose[consensus.Raft](s, func(p packet) bool {
+			return p.from.Node == source.name && s.d.running() == nil || p.from.Node == s.d.last.node.name && s.d.last.node.site == "b"
+		})
+		s.d.move("b")
+		host := s.runsOn("b", soon)
+		source.crash()
+		host.crash()
+		entries.stop()
+		s.failsOver("b")
+		s.run(soon)
+		require.Empty(s, s.checkpointed())
+		require.Empty(s, s.d.record.Offsite.Site)
+		s.heal()
+		s.dropsStandbys()
+	})
+}
+
 func TestADesktopThatWasDeletedWhileItsSourceWasInDoubtIsRecoveredAsDeleted(t *testing.T) {
 	playOn(t, withStandbys, *plays, func(s stage) {
 		pause, _ := s.leavesInDoubt()

@@ -39,6 +39,21 @@ func (s stage) skips(length time.Duration) {
 	s.run(2 * soon)
 }
 
+func TestALedgersOwnDateKeepsUpWithTimeAndNotWithClocksThatAreAhead(t *testing.T) {
+	playOn(t, weekly(2), *plays, func(s stage) {
+		s.skips(week / 2)
+		require.WithinDuration(s, wall(s.now), s.state("a").Revoked.Counted.Date, ledger.CountTimeEvery)
+		for _, n := range s.site("a") {
+			n.skew += week
+		}
+		s.skips(2 * ledger.CountTimeEvery)
+		require.WithinDuration(s, wall(s.now), s.state("a").Revoked.Counted.Date, ledger.CountTimeEvery)
+		for _, n := range s.site("a") {
+			n.skew -= week
+		}
+	})
+}
+
 func TestASiteWorksThroughAWeeksCut(t *testing.T) {
 	for _, sites := range []int{2, 3} {
 		playOn(t, weekly(sites), *plays, func(s stage) {
