@@ -21,6 +21,7 @@ import (
 type keys struct {
 	copied  bool // the imprint does not fit
 	unknown bool // an earlier release has used them, and left none
+	current bool // the node is new, or its machine has stayed on since its last daemon
 	vouched atomic.Bool
 }
 
@@ -28,6 +29,7 @@ type keys struct {
 func (n *node) checkKeys() {
 	has, fits := copies.Imprinted(vfs.OS, n.cfg.Identity)
 	n.keys.copied, n.keys.unknown = has && !fits, !has && n.hasServed()
+	n.keys.current = n.witness.intact || !n.hasServed()
 }
 
 // doubted is auth.RosterCheck.KeysDoubted.
@@ -55,7 +57,7 @@ func (n *node) tendKeys(ctx context.Context) error {
 		}
 		n.vouchForKeys(ctx)
 	})
-	n.rosterCheck().Settle(ctx, unrecorded)
+	n.rosterCheck().Settle(ctx, n.keys.current, unrecorded)
 	return nil
 }
 

@@ -130,10 +130,10 @@ func runOnce(ctx context.Context, cfg config.Node, log *slog.Logger, hook Hook, 
 		return err
 	}
 	defer unclaim()
-	n.checkKeys()
 	if n.witness, err = openWitness(cfg.DataDir, cfg.RunDir); err != nil {
 		return err
 	}
+	n.checkKeys()
 	defer n.witness.close()
 	if _, err := generations(); err != nil {
 		log.Warn("this node cannot ask its hypervisor whether it has been loaded from a snapshot: let the daemon read the device", "error", err)

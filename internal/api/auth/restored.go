@@ -94,10 +94,15 @@ func (d doubt) unaided(r right) error {
 }
 
 // Settle ends each doubt as soon as other sites answer, so that none is left for a later cut. It returns when ctx ends.
-func (c RosterCheck) Settle(ctx context.Context, failed func(error)) {
-	for ; ctx.Err() == nil; _ = clock.Sleep(ctx, settleEvery) {
+// A roster that has no record of comparisons needs none if it is current, as a new node's is or one whose daemon has only been upgraded.
+func (c RosterCheck) Settle(ctx context.Context, current bool, failed func(error)) {
+	for current = current && !c.Members.HadContacts(); ctx.Err() == nil; _ = clock.Sleep(ctx, settleEvery) {
 		d := c.doubt()
-		if !d.joined || !d.uncompared && !d.copied || d.uncompared && c.Members.Compare(ctx, d.others, d.restored()) != nil {
+		if !d.joined || !d.uncompared && !d.copied {
+			continue
+		}
+		needsNone := current && !d.reviewing && !d.restored()
+		if current = false; d.uncompared && !needsNone && c.Members.Compare(ctx, d.others, d.restored()) != nil {
 			continue
 		}
 		if err := c.Members.EndDoubt(d.restart); err != nil {

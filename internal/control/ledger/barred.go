@@ -17,7 +17,7 @@ type BarCredentials struct{ Credentials Barred }
 
 func (BarCredentials) needs() int { return Version6 }
 
-func (c BarCredentials) apply(t *txn) error { //nolint:unparam // Command needs the result
+func (c BarCredentials) apply(t *txn) error {
 	all, past := Barred{}, t.surelyPast()
 	maps.Copy(all, t.Barred)
 	maps.DeleteFunc(all, func(_ pki.CredentialID, expires time.Time) bool { return expires.Before(past) })

@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"os"
@@ -139,9 +140,12 @@ func TestASiteThatHearsNoOtherObeysNoRevokedAdmin(t *testing.T) {
 	for _, node := range alone { // as if the cut had lasted
 		cfg, err := config.Load(f.machine(node).path("node.toml"))
 		require.NoError(t, err)
-		contacts, err := json.Marshal(roster.Contacts{Sites: map[cluster.Site]time.Time{north: time.Now().Add(-roster.RecentFor)}})
-		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(filepath.Join(cfg.Identity, roster.ContactsFile), contacts, 0o600))
+		file, contacts := filepath.Join(cfg.Identity, roster.ContactsFile), roster.Contacts{}
+		stored, err := os.ReadFile(file)
+		require.NoError(t, cmp.Or(err, json.Unmarshal(stored, &contacts)))
+		contacts.Sites = map[cluster.Site]time.Time{north: time.Now().Add(-roster.RecentFor)}
+		stored, err = json.Marshal(contacts)
+		require.NoError(t, cmp.Or(err, os.WriteFile(file, stored, 0o600)))
 		f.start(node)
 	}
 	for _, verb := range []string{"stop", "start"} {

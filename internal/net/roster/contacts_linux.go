@@ -35,6 +35,7 @@ type Contacts struct {
 // contacts is safe for concurrent use.
 type contacts struct {
 	path    string
+	found   bool
 	writing sync.Mutex
 
 	mu sync.Mutex
@@ -46,7 +47,7 @@ type contacts struct {
 // load takes a file that is missing for a new node's or an earlier release's, and one that cannot be read for the worst.
 func (c *contacts) load(path string) {
 	data, err := os.ReadFile(path)
-	if c.path = path; !errors.Is(err, fs.ErrNotExist) && (err != nil || json.Unmarshal(data, &c.Contacts) != nil) {
+	if c.path, c.found = path, !errors.Is(err, fs.ErrNotExist); c.found && (err != nil || json.Unmarshal(data, &c.Contacts) != nil) {
 		c.Contacts, c.damaged = Contacts{Copied: true}, true
 	}
 	if c.Sites == nil {
@@ -136,6 +137,9 @@ func (k *Keeper) Doubt(restart uint64) (uncompared, copied bool) {
 	defer k.contacts.mu.Unlock()
 	return k.contacts.Restart != restart, k.contacts.Copied
 }
+
+// HadContacts reports whether an earlier daemon has left a ContactsFile.
+func (k *Keeper) HadContacts() bool { return k.contacts.found }
 
 // NoteCopied durably records that the book's folder is a copy.
 func (k *Keeper) NoteCopied() error {
