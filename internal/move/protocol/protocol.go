@@ -167,6 +167,9 @@ type (
 
 		// Copying, with Held, means that the site is copying the layers among its nodes, so that another site would be no quicker.
 		Copying bool `cbor:",omitempty"`
+
+		// Keeps, with Final, means that the site's standby stays as it is.
+		Keeps bool `cbor:",omitempty"`
 	}
 
 	// Described answers Describe.

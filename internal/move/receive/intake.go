@@ -174,7 +174,7 @@ func (in *intake) keep(ctx context.Context) (*ledger.Desktop, error) {
 		err = in.Site.Apply(ctx, keep)
 	}
 	if errors.Is(err, ledger.ErrFull) || errors.Is(err, ledger.ErrDraining) {
-		return nil, protocol.Refuse("%v", err)
+		return nil, protocol.Refusal{Reason: err.Error(), Final: true, Keeps: known && errors.Is(err, ledger.ErrDraining)}
 	}
 	if err == nil {
 		in.Site.Do(func() {

@@ -142,8 +142,8 @@ func (c *cover) welcomed(to target, bare bool) {
 	}
 }
 
-// failed says how the transfer that had the duty broke off, and has the site picked again.
-func (c *cover) failed(to target, failure policy.Failure) {
+// failed says how the transfer that had the duty broke off, and has the site picked again. A copy that the site keeps all the same only grows old.
+func (c *cover) failed(to target, failure policy.Failure, kept bool) {
 	defer c.mover.revisit(c.name)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -152,7 +152,7 @@ func (c *cover) failed(to target, failure policy.Failure) {
 	case failure == policy.Declined && !to.diskOnly:
 		c.declined = append(c.declined, to.site)
 	default:
-		if c.choice.Failed(now, c.schedule.Goal, failure); failure == policy.Declined && to.site == c.holder {
+		if c.choice.Failed(now, c.schedule.Goal, failure); failure == policy.Declined && to.site == c.holder && !kept {
 			c.note(ledger.Offsite{At: now})
 		}
 	}

@@ -193,7 +193,7 @@ func (s *sender) failed(g goal, err error) time.Duration {
 		}
 		wait := s.retries.Refresh(time.Now(), failure, sent)
 		if g.duty.on() {
-			s.cover.failed(s.to, failure)
+			s.cover.failed(s.to, failure, r.Keeps)
 			wait = min(wait, s.cover.plan().RetryWithin())
 		}
 		return wait
