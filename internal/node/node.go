@@ -263,6 +263,7 @@ func (n *node) run(ctx context.Context) error {
 	g.Go(func() error { return n.dropPrereads(ctx) })
 	g.Go(func() error { return n.shelf.Run(ctx) })
 	g.Go(func() error { return n.sleepers.Run(ctx) })
+	g.Go(func() error { return n.sleepers.GiveWay(ctx) })
 	g.Go(func() error { return pace.Narrow(ctx) })
 	g.Go(func() error {
 		return trimMemory(ctx, func() bool { return n.mover.Moving() || n.mail.receiver.Receiving() })

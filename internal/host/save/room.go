@@ -22,6 +22,13 @@ func (s *Store) spare() (int64, error) {
 	return free - kept, err
 }
 
+// Crowds reports whether the node is about to give up something that it would keep but for its saves.
+// That is so once others have used half of the slack that saves have left, until the disk is full and it is too late.
+func (s *Store) Crowds() bool {
+	size, free, err := s.space(s.cfg.Dir)
+	return err == nil && s.cfg.KeptFree != nil && free < s.cfg.KeptFree(size)/10*9 && !(ledger.Space{Size: size, Free: free}).Short()
+}
+
 // claim takes the room for a draft before any of it is written. Where that is scarce, it packs the memory once just to learn its size.
 func (d *draft) claim(ctx context.Context, pages int, fill func(*packer) error) error {
 	overhead := whole(int64(stretchesOf(pages))*listSize) + 2*page.Size

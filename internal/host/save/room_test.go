@@ -31,3 +31,11 @@ func TestASaveThatWouldEatIntoWhatOthersNeedIsRefusedBeforeItWrites(t *testing.T
 	require.NoError(t, s.Secure(t.Context(), k, b, everyNode))
 	require.Zero(t, s.claimed.Load())
 }
+
+func TestSavesGiveWayBeforeAnythingElseAndNotOnAFullDisk(t *testing.T) {
+	const size, kept = 1 << 40, 1 << 36
+	for free, want := range map[int64]bool{kept: false, kept * 7 / 8: true, kept / 2: true, 0: false} {
+		s := &Store{cfg: Config{KeptFree: func(int64) int64 { return kept }}, space: func(string) (_, _ int64, _ error) { return size, free, nil }}
+		require.Equal(t, want, s.Crowds(), free)
+	}
+}

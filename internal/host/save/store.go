@@ -65,6 +65,7 @@ type Config struct {
 	Log  *slog.Logger
 
 	// KeptFree, unless it is nil, returns how much of a file system of some size must stay free, so that the node gives up nothing else for a save.
+	// A fifth of it is slack.
 	KeptFree func(size int64) int64
 
 	// Dial opens a stream to another node's Serve.

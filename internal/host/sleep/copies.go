@@ -42,6 +42,9 @@ func (s *Sleepers) Write(d *ledger.Desktop, g guest.Control, done func(page.Hash
 			return errors.New("its process has ended")
 		}
 		defer release()
+		if s.cfg.DiskIsOpen(d.Name) { // and no client can open it during a doze
+			return errors.New("its disk is served to a client")
+		}
 		brief, cancel := context.WithTimeout(ctx, stillWithin)
 		defer cancel()
 		if err := m.Still(brief); err != nil {

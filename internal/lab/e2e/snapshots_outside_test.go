@@ -126,3 +126,15 @@ func TestALostDesktopsSnapshotsKeepItsNameUntilTheyAreDiscarded(t *testing.T) {
 		assert.Subset(c, slices.Concat(w.Nodes(south), w.Nodes(west)), w.having("ann"))
 	})
 }
+
+func TestASleeperWakesBeforeItsSaveCostsASnapshot(t *testing.T) {
+	w := onSmallDisks(t, 3)
+	d := w.boot("ann", light())
+	w.must("desktop", "sleep", "ann")
+	d.savedAt(north)
+	w.crowd(2*keptFree, w.Nodes(north)...)
+	d.isAwake()
+	require.Contains(t, w.must("events", "--subject", "ann"), "needs the disk space of its saved memory")
+	require.Contains(t, w.fails(refused, "desktop", "sleep", "ann"), "no room")
+	require.Zero(t, d.reboots())
+}
