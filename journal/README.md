@@ -499,11 +499,13 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [drain-advises-pushing-private-disk](bugs/drain-advises-pushing-private-disk.md) | A site's drain advised pushing a user's disk to every site |
 | [drain-ends-with-one-copy](bugs/drain-ends-with-one-copy.md) | A site's drain ended while a disk's layer was on one node of its new site |
 | [drain-hides-its-flows](bugs/drain-hides-its-flows.md) | A drain did not always say that it would end flows |
+| [drain-hides-offsite-copies](bugs/drain-hides-offsite-copies.md) | A drained site's copies were listed as gone |
 | [drain-ignores-set-aside-disks](bugs/drain-ignores-set-aside-disks.md) | A site was called empty while it held the only copies of a disk |
 | [drain-misses-finished-upload](bugs/drain-misses-finished-upload.md) | A drain did not count a stopped guest's finished upload |
 | [drain-misses-unsent-image](bugs/drain-misses-unsent-image.md) | A site was called empty while it had the only copies of another site's image |
 | [drain-outruns-audit](bugs/drain-outruns-audit.md) | A drain was done before its node had verified the moves that left it |
 | [drain-waits-for-degraded-site](bugs/drain-waits-for-degraded-site.md) | One dead node at another site held up a site's drain |
+| [drain-waits-for-move-to-silent-site](bugs/drain-waits-for-move-to-silent-site.md) | A node's drain never ended while a desktop's move waited for the WAN |
 | [drained-sites-vouch-for-each-other](bugs/drained-sites-vouch-for-each-other.md) | Two drained sites counted each other's copies of an image |
 | [drained-twin-displaces-newer-disk](bugs/drained-twin-displaces-newer-disk.md) | A drained copy displaces a newer disk |
 | [dry-run-of-a-dead-desktop](bugs/dry-run-of-a-dead-desktop.md) | A dry run misled about a desktop that was not running |
@@ -641,6 +643,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [named-snapshots-fill-disk](bugs/named-snapshots-fill-disk.md) | Named snapshots could fill a disk |
 | [new-microsoft-key-not-trusted](bugs/new-microsoft-key-not-trusted.md) | A loader with Microsoft's present signature got no Secure Boot |
 | [next-swtpm-stops-uefi](bugs/next-swtpm-stops-uefi.md) | No UEFI desktop started with swtpm's next release |
+| [node-remove-waits-for-silent-site](bugs/node-remove-waits-for-silent-site.md) | `node remove` hung while another site was silent, and blamed the disks |
 | [offsite-copy-without-its-layer](bugs/offsite-copy-without-its-layer.md) | An off-site copy was listed after its only layer was lost |
 | [old-snapshot-deletion-forgotten](bugs/old-snapshot-deletion-forgotten.md) | A deleted snapshot came back with a node that was off for 128 deletions |
 | [outvoted-node-takes-move](bugs/outvoted-node-takes-move.md) | A node that held its desktops still took a move |
@@ -653,6 +656,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [sending-counts-as-answering](bugs/sending-counts-as-answering.md) | A user who was kept out of a virtual machine was never told |
 | [site-drain-forgets-snapshots](bugs/site-drain-forgets-snapshots.md) | A site's drain called it empty while it had a snapshot's only copies |
 | [sleep-eats-snapshots](bugs/sleep-eats-snapshots.md) | Saved memory pushed out other desktops' snapshots and off-site copies |
+| [sleep-order-breaks-served-disk](bugs/sleep-order-breaks-served-disk.md) | `desktop sleep` cut off the client of a served disk |
 | [snapshots-hidden-by-older-site](bugs/snapshots-hidden-by-older-site.md) | Snapshots could not be read while their desktop was at a site of 7abad894 |
 | [snapshots-on-own-volume-never-taken](bugs/snapshots-on-own-volume-never-taken.md) | Scheduled snapshots failed for ever, in silence |
 | [stop-after-reload-kills](bugs/stop-after-reload-kills.md) | After a reload, `systemctl stop` killed the daemon |

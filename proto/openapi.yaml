@@ -5869,6 +5869,12 @@ components:
           type: integer
           title: unsafe_snapshots
           description: Of how many desktops that node has snapshots to hand over.
+        unsafeDesktops:
+          type: array
+          items:
+            type: string
+          title: unsafe_desktops
+          description: Their names, each with what holds it up if that is known.
         flows:
           type: integer
           title: flows

@@ -2,7 +2,7 @@
 
 **Found by** a tester of release 6.
 
-**How it showed.** It was found by reading. A drained site keeps its snapshots, and takes no new desktop.
+**How it showed.** Through a node of a drained site the command exited with 3, though the desktop's site had the snapshot. A drained site keeps its snapshots, and takes no new desktop.
 
 **Cause.** A clone is made at the nearest node that has the snapshot.
 

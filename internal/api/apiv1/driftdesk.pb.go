@@ -14842,6 +14842,8 @@ type ListDrainsResponse struct {
 	UnsafeCopies uint32 `protobuf:"varint,3,opt,name=unsafe_copies,json=unsafeCopies,proto3" json:"unsafe_copies,omitempty"`
 	// Of how many desktops that node has snapshots to hand over.
 	UnsafeSnapshots uint32 `protobuf:"varint,4,opt,name=unsafe_snapshots,json=unsafeSnapshots,proto3" json:"unsafe_snapshots,omitempty"`
+	// Their names, each with what holds it up if that is known.
+	UnsafeDesktops []string `protobuf:"bytes,82,rep,name=unsafe_desktops,json=unsafeDesktops,proto3" json:"unsafe_desktops,omitempty"`
 	// How many of guests' outward flows that node holds.
 	Flows uint32 `protobuf:"varint,280,opt,name=flows,proto3" json:"flows,omitempty"`
 	// It has yet to verify the memory of a move that left it.
@@ -14906,6 +14908,13 @@ func (x *ListDrainsResponse) GetUnsafeSnapshots() uint32 {
 		return x.UnsafeSnapshots
 	}
 	return 0
+}
+
+func (x *ListDrainsResponse) GetUnsafeDesktops() []string {
+	if x != nil {
+		return x.UnsafeDesktops
+	}
+	return nil
 }
 
 func (x *ListDrainsResponse) GetFlows() uint32 {
@@ -20283,12 +20292,13 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\adamaged\x18\x04 \x01(\bR\adamaged\"D\n" +
 	"\x11ListDrainsRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1b\n" +
-	"\tthis_node\x18\x02 \x01(\bR\bthisNode\"\xf4\x01\n" +
+	"\tthis_node\x18\x02 \x01(\bR\bthisNode\"\x9d\x02\n" +
 	"\x12ListDrainsResponse\x12+\n" +
 	"\x06drains\x18\x01 \x03(\v2\x13.driftdesk.v1.DrainR\x06drains\x12+\n" +
 	"\x11unreachable_sites\x18\x02 \x03(\tR\x10unreachableSites\x12#\n" +
 	"\runsafe_copies\x18\x03 \x01(\rR\funsafeCopies\x12)\n" +
-	"\x10unsafe_snapshots\x18\x04 \x01(\rR\x0funsafeSnapshots\x12\x15\n" +
+	"\x10unsafe_snapshots\x18\x04 \x01(\rR\x0funsafeSnapshots\x12'\n" +
+	"\x0funsafe_desktops\x18R \x03(\tR\x0eunsafeDesktops\x12\x15\n" +
 	"\x05flows\x18\x98\x02 \x01(\rR\x05flows\x12\x1d\n" +
 	"\tverifying\x18\x99\x02 \x01(\bR\tverifying\")\n" +
 	"\x13ListSettingsRequest\x12\x12\n" +

@@ -132,9 +132,9 @@ func (s *Drainer) ListDrains(ctx context.Context, q *apiv1.ListDrainsRequest) (*
 				err = fault.Errorf(connect.CodeFailedPrecondition, "%s has yet to tell its site which disks it has set aside", s.Self)
 			}
 		})
-		var unsafe int
+		var unsafe []string
 		s.Site.Do(func() { unsafe = s.Site.Agent.Snapshots().Unsafe() })
-		return &apiv1.ListDrainsResponse{UnsafeSnapshots: uint32(unsafe), UnsafeCopies: uint32(s.UnsafeCopies()), Flows: uint32(s.Exchange.Holding()), Verifying: verifying}, err
+		return &apiv1.ListDrainsResponse{UnsafeSnapshots: uint32(len(unsafe)), UnsafeDesktops: unsafe, UnsafeCopies: uint32(s.UnsafeCopies()), Flows: uint32(s.Exchange.Holding()), Verifying: verifying}, err
 	}
 	sites, err := s.Fleet.ChooseSites(q.GetSite())
 	if err != nil {
@@ -202,7 +202,11 @@ func (s *Drainer) awaitCopies(ctx context.Context, node cluster.Node, drain *api
 		drain.Obstacles = append(drain.Obstacles, "its copies of desktops' memory are being passed to other nodes")
 	}
 	if drain.GetRemoving() && answer.GetUnsafeSnapshots() > 0 {
-		drain.Done, drain.Obstacles = false, append(drain.Obstacles, "its snapshots are being passed to other nodes, which need the disk space for them")
+		obstacle := "its snapshots are being passed to other nodes, which need the disk space for them"
+		if len(answer.GetUnsafeDesktops()) > 0 {
+			obstacle += ": " + prose.Enumerate(answer.GetUnsafeDesktops())
+		}
+		drain.Done, drain.Obstacles = false, append(drain.Obstacles, obstacle)
 	}
 }
 

@@ -13,7 +13,7 @@ var commands = wire.NewUnion(map[byte]any{
 	155: NoteAccepted{}, 156: NoteUnknown{}, 157: AwaitListeners{}, 158: Reconsider{}, 159: NotePause{},
 	50: Register{}, 51: Learn{}, 52: Told{}, 53: Enrol{}, 54: NoteRelapse{}, 55: RelapseHeard{}, 56: CountTime{},
 	60: SetUser{}, 61: AddToken{}, 62: SetPin{}, 63: Revoke{}, 64: Delivered{}, 66: Inherit{},
-	70: StartDrain{}, 71: EndDrain{}, 72: Evacuate{}, 73: SetPause{}, 74: PauseDelivered{},
+	70: StartDrain{}, 71: EndDrain{}, 72: Evacuate{}, 73: SetPause{}, 74: PauseDelivered{}, 75: DeferMove{},
 	80: ForgetImage{}, 81: BeginUpload{}, 82: EndUpload{}, 83: SetUnstored{},
 	85: SetUnable{}, 86: FailBoot{}, 87: NoteStandstills{},
 	90: SetCommute{}, 91: Confront{}, 92: Choose{}, 93: Confirm{},

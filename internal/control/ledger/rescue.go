@@ -63,7 +63,7 @@ const resumedAs = "after-"
 
 // deferred returns the move that will be asked for again once the latest, a rescue, is over. There may be none.
 func (d *Desktop) deferred() *Move {
-	if n := len(d.Moves); n >= 2 && d.Moves[n-2].Reason == reasonRescue && d.Moves[n-2].Drain == 0 && d.Moves[n-1].Drain > 0 {
+	if n := len(d.Moves); n >= 2 && (d.Moves[n-2].Reason == reasonRescue || d.Moves[n-2].Reason == reasonDrain) && d.Moves[n-2].Drain == 0 && d.Moves[n-1].Drain > 0 {
 		return &d.Moves[n-2]
 	}
 	return nil
@@ -72,15 +72,16 @@ func (d *Desktop) deferred() *Move {
 // awaitsRescue reports whether a new move would only end the rescue that is under way, which would then begin again from nothing.
 func (s *State) awaitsRescue(d *Desktop, m *Move) bool {
 	rescue := d.Pending()
-	return s.Version >= Version7 && rescue != nil && rescue.Drain > 0 && !s.hindersRescue(d, rescue) && s.hindersRescue(d, m)
+	return s.Version >= Version7 && rescue != nil && rescue.Drain > 0 && !s.hindersRescue(d, rescue) &&
+		(s.hindersRescue(d, m) || d.deferred() != nil && d.deferred().Reason == reasonDrain && m.To != s.Site)
 }
 
 // deferMove has such a move asked for once the rescue is over, in place of any other.
 func (t *txn) deferMove(d *Desktop, m Move, replacing string) {
-	if earlier := d.deferred(); earlier != nil {
-		earlier.Reason = replacing
-	}
 	m.Outcome, m.Reason, m.Ended = Superseded, reasonRescue, t.now
+	if earlier := d.deferred(); earlier != nil {
+		m.Reason, earlier.Reason = earlier.Reason, replacing
+	}
 	if m.To == t.Site && (m.ToNode == "" || m.ToNode == d.Host.Node) {
 		m.Outcome, m.Reason = Skipped, reasonThere
 	}

@@ -76,17 +76,24 @@ func (s *orderRunner) drain() {
 	}
 	for _, step := range s.agent.ledger.EvacuationPast(s.agent.cfg.Loop.Wall(), s.stuck) {
 		s.queued = s.queued || !step.Due && step.Obstacle == "" && step.Pending() == nil
-		if step.Due && (leading || step.Presence == ledger.Resident && step.HostedBy(s.agent.cfg.Self)) {
+		if _, defers := s.agent.ledger.Deferral(step.Desktop, s.agent.cfg.Loop.Wall()); defers && s.stuck(step.Desktop) {
 			s.proposals++
-			s.agent.Propose(ledger.Evacuate{Name: step.Name, MoveID: fmt.Sprintf("drain-%012x", s.agent.cfg.Rand.Uint64()>>16)}, func(error) { s.proposals-- })
+			s.agent.Propose(ledger.DeferMove{Name: step.Name, Waiting: step.Pending().ID, MoveID: s.moveID()}, func(error) { s.proposals-- })
+		} else if step.Due && (leading || step.Presence == ledger.Resident && step.HostedBy(s.agent.cfg.Self)) {
+			s.proposals++
+			s.agent.Propose(ledger.Evacuate{Name: step.Name, MoveID: s.moveID()}, func(error) { s.proposals-- })
 		}
 	}
 }
 
-// stuck reports whether this node carries out a drain's move of the desktop to another site, which cannot send.
+func (s *orderRunner) moveID() string {
+	return fmt.Sprintf("drain-%012x", s.agent.cfg.Rand.Uint64()>>16)
+}
+
+// stuck reports whether this node carries out a move of the desktop to another site which cannot send, and is a drain's or holds up its own.
 func (s *orderRunner) stuck(d *ledger.Desktop) bool {
 	m := d.Pending()
-	return m != nil && m.Drain > 0 && m.To != s.agent.site() && d.HostedBy(s.agent.cfg.Self) && s.agent.cfg.Stuck != nil && s.agent.cfg.Stuck(d.Name)
+	return m != nil && (m.Drain > 0 || s.agent.ledger.Draining(s.agent.cfg.Self.Node)) && m.To != s.agent.site() && d.HostedBy(s.agent.cfg.Self) && s.agent.cfg.Stuck != nil && s.agent.cfg.Stuck(d.Name)
 }
 
 func (s *orderRunner) anyStuck() bool {

@@ -295,6 +295,9 @@ func (a *album) nudge() {
 	if a.nudges++; a.nudges > 1 && !a.wanted(a.Desktop) {
 		a.askForGrave()
 	}
+	if a.nudges >= unanswered && a.standingOf(a.Desktop) == Leaving {
+		a.leaveToNeighbours()
+	}
 	switch {
 	case rec.Host.Node != "" && (rec.Presence == ledger.Resident || a.node.State().Orphaned(rec)):
 		a.node.Send(rec.Host.Node, Nudge{a.Desktop})

@@ -79,7 +79,6 @@ func (a *album) noteDeleted(ids []ID) (news bool) {
 
 // passingDeletions reports whether a curator is at hand that has yet to see the album's deletions at other nodes.
 func (a *album) passingDeletions() bool {
-	const unanswered = 4 // nudges, in a quarter of a minute
 	return a.passed != a.tally && a.nudges < unanswered && !a.speaksBelow(a.asker, ledger.Version7)
 }
 

@@ -293,16 +293,6 @@ func (s *Shelf) Usage() Usage {
 	return u
 }
 
-// Unsafe returns of how many desktops the node has snapshots although it has no replica. It is handing those over.
-func (s *Shelf) Unsafe() (count int) {
-	for _, a := range s.all() {
-		if !s.wanted(a.Desktop) && (a.archive == nil || len(a.held) > 0 || a.passingDeletions()) {
-			count++
-		}
-	}
-	return count
-}
-
 // Read opens this node's copy of a snapshot. The caller closes it, and stops reading once Holds is false.
 func (s *Shelf) Read(d Desktop, id ID, done func(*archive.Reader, error)) {
 	a := s.album(d)

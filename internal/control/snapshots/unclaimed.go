@@ -23,6 +23,8 @@ func (a *album) patience() time.Duration {
 	rest := 2 * restPeriods * a.cfg.Schedule.period()
 	if a.wanted(a.Desktop) {
 		return rest
+	} else if a.standingOf(a.Desktop) == Leaving {
+		return min(rest, leavingEvery)
 	}
 	return min(rest, lonelyFor)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/inventory"
+	"github.com/driftdesk/driftdesk/internal/lab/testbed"
 )
 
 func TestEveryEntryOfADataFolderHasAKindAndAnErasureReachesEach(t *testing.T) {
@@ -69,6 +70,50 @@ func TestASitesDrainWaitsUntilAnotherHasItsNamedSnapshots(t *testing.T) {
 	w.hit(w.Kill, w.Nodes(north)...)
 	w.on("west/1").must("site", "declare-lost", "north", "--switched-off", "--yes", "--any-plan")
 	m.readsAs("kept", kept)
+}
+
+func TestADrainedSitesCopyStillCountsAndGrowsOld(t *testing.T) {
+	w := twoSites(t)
+	w.must("offsite", "goal", "10s")
+	m := w.idle("alice").open(baseImage(baseKey))
+	w.must("site", "drain", "north")
+	m.scribble()
+	w.alarm(west, "off-site cop.*alice")
+	require.Contains(t, w.log(cluster.Node(m.show().GetHost())), "will not keep a standby")
+	require.EqualValues(t, north, m.show().GetOffsite().GetSite())
+}
+
+func TestADesktopWhoseDiskIsServedIsNotPutToSleep(t *testing.T) {
+	w := twoSites(t)
+	m := w.idle("alice").open(baseImage(baseKey))
+	m.scribble()
+	require.Contains(t, w.fails(refused, "desktop", "sleep", "alice"), "its disk is served")
+	m.scribble()
+	m.compare()
+}
+
+func TestANodeIsEmptiedAndRemovedWhileAnotherSiteIsSilent(t *testing.T) {
+	w := newWorld(t, testbed.Options{Sites: []testbed.Site{{Name: north, Nodes: 4}, {Name: west, Nodes: 3}}, Loopback: true})
+	away, waiting := w.idle("away"), w.idle("waiting")
+	away.open(baseImage(baseKey)).scribble()
+	w.must("snapshot", "take", "away", "kept")
+	move(away, west)
+	away.historyIsSafe()
+	holders := away.snapshots(t)[0].GetNodes()
+	leaving := cluster.Node(holders[slices.IndexFunc(holders, func(n string) bool { return n != "north/1" })])
+	here := w.on("north/1")
+	here.must("move", "waiting", string(leaving))
+
+	w.api = w.at("north/1")
+	w.hit(w.Kill, w.Nodes(west)...)
+	here.must("move", "waiting", "west", "--detach")
+	w.eventually(func(c *assert.CollectT) { // the signer, which would lock it out, is at west
+		answer, err := w.api.StartDrain(w.soon(), &apiv1.StartDrainRequest{Target: string(leaving), Removing: true})
+		require.NoError(c, err)
+		assert.True(c, answer.GetDrain().GetDone(), "%v", answer)
+	})
+	moves := waiting.show().GetMoves()
+	require.True(t, slices.ContainsFunc(moves, func(m *apiv1.Move) bool { return strings.HasPrefix(m.GetId(), "after-") && m.GetTo() == "west" }), "%v", moves)
 }
 
 func TestSnapshotsThatNoSiteClaimsAreListedUntilTheyAreRemoved(t *testing.T) {
