@@ -6363,7 +6363,7 @@ components:
           items:
             type: string
           title: drained_sites
-          description: Those of their sites that a drain has emptied.
+          description: Those of their sites that are drained.
       title: ListSnapshotsResponse
       additionalProperties: false
     driftdesk.v1.ListStandbysRequest:

@@ -138,7 +138,7 @@ func (s *server) ListSnapshots(ctx context.Context, q *apiv1.ListSnapshotsReques
 }
 
 func (l listing) response() *apiv1.ListSnapshotsResponse {
-	answer := &apiv1.ListSnapshotsResponse{DesktopId: l.Spec.ID, Snapshots: l.shown, UnreachableSites: field.Texts(l.Silent), DrainedSites: field.Texts(l.Closing())}
+	answer := &apiv1.ListSnapshotsResponse{DesktopId: l.Spec.ID, Snapshots: l.shown, UnreachableSites: field.Texts(l.Silent), DrainedSites: field.Texts(l.Drained())}
 	for _, h := range l.Holders {
 		if answer.Bytes = max(answer.GetBytes(), uint64(h.Bytes)); len(h.Suspect) > 0 && !l.user {
 			answer.DamagedNodes = append(answer.DamagedNodes, string(h.Node))

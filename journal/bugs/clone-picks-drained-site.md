@@ -6,7 +6,7 @@
 
 **Cause.** A clone is made at the nearest node that has the snapshot.
 
-**Fix.** It passes over the sites that a drain has emptied. If no other has the snapshot, that is first brought to the desktop's host.
+**Fix.** It passes over drained sites. A first fix went by whether the site had been emptied, which a node learns up to two seconds late. If no other has the snapshot, that is first brought to the desktop's host.
 
 **Cost.** None.
 

@@ -12452,7 +12452,7 @@ type ListSnapshotsResponse struct {
 	DesktopId string `protobuf:"bytes,5,opt,name=desktop_id,json=desktopId,proto3" json:"desktop_id,omitempty"`
 	// Those whose copies are being replaced.
 	DamagedNodes []string `protobuf:"bytes,6,rep,name=damaged_nodes,json=damagedNodes,proto3" json:"damaged_nodes,omitempty"`
-	// Those of their sites that a drain has emptied.
+	// Those of their sites that are drained.
 	DrainedSites  []string `protobuf:"bytes,82,rep,name=drained_sites,json=drainedSites,proto3" json:"drained_sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

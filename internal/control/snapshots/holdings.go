@@ -50,9 +50,9 @@ func (s *Shelf) followDrain() {
 	}
 }
 
-// Closing returns the sites that a drain has emptied.
-func (c *Catalog) Closing() []cluster.Site {
-	return SitesOf(c.nodes(func(h Holder) bool { return h.closing }))
+// Drained returns the sites that take no desktop.
+func (c *Catalog) Drained() []cluster.Site {
+	return SitesOf(c.nodes(func(h Holder) bool { return h.drained }))
 }
 
 // stranded returns the named snapshots and undos that a site's drain waits for. They go like its moves, also while copying ahead is off.

@@ -54,7 +54,8 @@ type (
 		Thinned  int64        `cbor:",omitempty"` // it has no room for those up to this Serial
 		Tally    *Tally       `cbor:",omitempty"` // of the deletions that it has stored; nil before protocol version 7
 		Doubted  int          `cbor:",omitempty"` // how many the question had
-		Closing  bool         `cbor:",omitempty"` // its site is drained, and waits only for what it alone has
+		Drained  bool         `cbor:",omitempty"` // its site takes no desktop
+		Closing  bool         `cbor:",omitempty"` // and waits only for what it alone has
 	}
 
 	// Nudge asks a desktop's curator for a survey.
@@ -79,6 +80,7 @@ func (s *Shelf) answer(to cluster.Node, q Ask) {
 		a = cmp.Or(s.album(Desktop{q.Name, rec.Spec.ID}), albums[0])
 	}
 	h := Holds{Round: q.Round, Standing: s.standingOf(q.Desktop), Thinned: s.space.thinned[q.Desktop], Tally: new(Tally), Doubted: len(q.Doubted), Closing: s.closing}
+	h.Drained = s.node.State().Draining(ledger.WholeSite)
 	_, h.Seeded = s.cfg.Folders.Checkpoint(q.Name, q.ID)
 	h.Seeded = h.Seeded || rec.Presence == ledger.Resident
 	switch {
@@ -116,6 +118,7 @@ type Holder struct {
 	held    []ID
 	deleted []ID
 	tally   *Tally
+	drained bool
 	closing bool
 }
 
@@ -306,7 +309,7 @@ func (v *survey) end() {
 	c, found := &Catalog{Spec: v.spec, round: v.question.Round}, map[ID]Snapshot{}
 	for _, node := range nodes {
 		answer := v.answers[node]
-		h := Holder{Node: node, Standing: answer.Standing, Bytes: answer.Bytes, Suspect: answer.Suspect, seeded: answer.Seeded, thinned: answer.Thinned, deleted: answer.Deleted, tally: answer.Tally, closing: answer.Closing}
+		h := Holder{Node: node, Standing: answer.Standing, Bytes: answer.Bytes, Suspect: answer.Suspect, seeded: answer.Seeded, thinned: answer.Thinned, deleted: answer.Deleted, tally: answer.Tally, drained: answer.Drained, closing: answer.Closing}
 		held := slices.Clone(answer.Others)
 		for i, snap := range v.known {
 			if i < len(answer.Known) && answer.Known[i] {
