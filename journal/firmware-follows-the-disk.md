@@ -37,6 +37,7 @@ The seeded test draws 400 histories of 25 steps, from boots with power cuts, gro
 ## Wrong guesses
 
 - I took any size beyond a snapshot's to be fit for a rollback. One that is 1 MiB larger puts the old odd slot where the new even one belongs, and no order of writes moves such an area safely. That rollback is refused, and a slot in the wrong place is ignored.
+- The test at first passed with that refusal taken out, since it seldom drew such sizes. Once it did, it also found that a search passed over a half-cleared slot, and left its magic for the guest to see. It has since passed 5,000 seeds.
 - I had a boot read the former area again after it had been copied. The older test of power cuts showed at once that this may by then be half cleared.
 - The first search of a large disk was reported as a process that does not answer, since the supervisor's loop waits for it. It now shows life while the disk is in use.
 

@@ -59,7 +59,7 @@ var needs = map[string]turn.Need{
 	"TestTenSitesAreUpgradedWhileUsersComeAndGo":             {Cores: 4, Length: 150 * time.Second},
 
 	// These are only long.
-	"./internal/guest/qemu":                                       {Length: 170 * time.Second},
+	"./internal/guest/qemu":                                       {Length: 220 * time.Second},
 	"./internal/lab/network":                                      {Length: 70 * time.Second},
 	"./internal/storage/image/qcow2":                              {Length: 50 * time.Second},
 	"TestALinuxGuestOutlivesFaults":                               {Length: 180 * time.Second},

@@ -95,8 +95,10 @@ func (l *life) boot() {
 	require.NoError(l, l.WriteAt(l.Context(), []byte("guest"), seen-page.Size<<l.IntN(8)))
 }
 
-func (l *life) grow() {
-	size := l.size + []int64{2 * mib, 2*mib + page.Size, 3 * mib, 5 * mib}[l.IntN(4)]
+func (l *life) grow() { l.growPast(0) }
+
+func (l *life) growPast(least int64) {
+	size := max(l.size+firmware.AreaBytes, least) + []int64{0, page.Size, mib, 3 * mib}[l.IntN(4)]
 	l.board.FormerDiskBytes = slices.Clone(l.board.FormerDiskBytes)
 	require.NoError(l, l.board.Grow(l.size, size))
 	l.moment = l.resized(size)
@@ -115,7 +117,7 @@ func (l *life) anySnapshot() moment { return l.snapshots[l.IntN(len(l.snapshots)
 func (l *life) rollBack() {
 	to := l.anySnapshot()
 	for to.size > l.size || l.board.ErrIfNoRollback(to.size, l.size) != nil {
-		l.grow()
+		l.growPast(to.size)
 	}
 	l.snapshot()
 	l.moment = to.resized(l.size)

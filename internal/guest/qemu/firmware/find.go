@@ -27,14 +27,14 @@ const mostFound = 8
 func Find(ctx context.Context, disk Reader, floor, top int64) (ends []int64, _ error) {
 	for range mostFound {
 		at, serial, err := lastSlot(ctx, disk, max(floor, 0), top)
-		area := at - int64(serial%2)*slotBytes
+		area := at
+		if serial%2 == 1 || serial == 0 { // the odd slot is the last to be cleared
+			area -= slotBytes
+		}
 		if err != nil || area < 0 {
 			return ends, err
 		}
-		if top = area; serial == 0 { // it was being cleared
-			continue
-		}
-		ends = slices.Insert(ends, 0, area+AreaBytes)
+		ends, top = slices.Insert(ends, 0, area+AreaBytes), area
 		if s, err := read(ctx, disk, area); errors.Is(err, ErrDamaged) {
 			break
 		} else if err != nil || s.serial > 1 {
