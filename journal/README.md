@@ -654,6 +654,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [retaken-snapshot-has-two-disks](bugs/retaken-snapshot-has-two-disks.md) | One named snapshot came to be two disks |
 | [secure-boot-shown-but-off](bugs/secure-boot-shown-but-off.md) | A desktop was shown with Secure Boot, and had none |
 | [sending-counts-as-answering](bugs/sending-counts-as-answering.md) | A user who was kept out of a virtual machine was never told |
+| [silent-node-looks-empty](bugs/silent-node-looks-empty.md) | A silent node looked empty, so a plan could pass for whole |
 | [site-drain-forgets-snapshots](bugs/site-drain-forgets-snapshots.md) | A site's drain called it empty while it had a snapshot's only copies |
 | [sleep-eats-snapshots](bugs/sleep-eats-snapshots.md) | Saved memory pushed out other desktops' snapshots and off-site copies |
 | [sleep-order-breaks-served-disk](bugs/sleep-order-breaks-served-disk.md) | `desktop sleep` cut off the client of a served disk |

@@ -6487,7 +6487,7 @@ components:
           items:
             type: string
           title: unheard_nodes
-          description: The nodes that did not answer, and may have a later checkpoint or snapshot. Only a plan has them.
+          description: The nodes that did not answer, and may have a later checkpoint or snapshot.
       title: LostDesktop
       additionalProperties: false
     driftdesk.v1.MeasureRushRequest:

@@ -24,10 +24,10 @@ func (s *server) gatherAlarms(ctx context.Context) []alarm.Alarm {
 	var stocking sync.WaitGroup
 	stocking.Go(func() { s.images.Alarms(ctx, &found) })
 	others := slices.DeleteFunc(s.local.UpNodes(), func(n cluster.Node) bool { return n == s.self })
-	answers := fleet.Gather(ctx, others, fleet.NeighboursWithin, s.observeNeighbour)
+	answers := fleet.Glean(ctx, others, fleet.NeighboursWithin, s.observeNeighbour)
 	stocking.Wait()
 	for _, r := range answers {
-		for _, a := range r.Value.GetSite().GetAlarmDetails() {
+		for _, a := range r.GetSite().GetAlarmDetails() {
 			found.Add(alarm.Alarm{Kind: alarm.Named(a.GetCode()), Subjects: a.GetSubjects(), Text: a.GetText()})
 		}
 	}

@@ -65,7 +65,7 @@ func (s *server) whyNoneWouldHear(ctx context.Context, d *ledger.Desktop) string
 			answered()
 		}
 		return err == nil, err
-	}), func(r fleet.Result[bool]) bool { return r.Value }) {
+	}), func(r fleet.Result[bool]) bool { return r.Err == nil }) {
 		return ""
 	}
 	return prose.Enumerate(sites) + " did not answer"

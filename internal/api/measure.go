@@ -81,11 +81,11 @@ func (s *server) measureSite(ctx context.Context) (*apiv1.MeasureRushResponse, e
 	nodes, uplink, cores := s.Roster.Nodes(s.self.Site()), s.Uplink(), coreUse()
 	var desktops []*apiv1.DesktopMeasures
 	others := slices.DeleteFunc(slices.Clone(nodes), func(node cluster.Node) bool { return node == s.self })
-	for _, r := range fleet.Gather(ctx, others, hostsWithin, func(ctx context.Context, node cluster.Node) (*apiv1.MeasureRushResponse, error) {
+	for _, r := range fleet.Glean(ctx, others, hostsWithin, func(ctx context.Context, node cluster.Node) (*apiv1.MeasureRushResponse, error) {
 		return fleet.AtNode(ctx, s.fleet, node, fleet.Peer.MeasureRush, &apiv1.MeasureRushRequest{ThisNode: true})
 	}) {
-		desktops = append(desktops, r.Value.GetDesktops()...)
-		for _, part := range r.Value.GetSites() {
+		desktops = append(desktops, r.GetDesktops()...)
+		for _, part := range r.GetSites() {
 			cores = append(cores, part.GetCoreUse()...)
 		}
 	}

@@ -152,10 +152,10 @@ func (s *server) askHosts(ctx context.Context, q *apiv1.ListMovesRequest, moving
 	q = proto.CloneOf(q)
 	q.ThisNode = true
 	told := map[[2]string]*apiv1.Move{}
-	for _, r := range fleet.Gather(ctx, hosts, fleet.NeighboursWithin, func(ctx context.Context, host cluster.Node) (*apiv1.ListMovesResponse, error) {
+	for _, r := range fleet.Glean(ctx, hosts, fleet.NeighboursWithin, func(ctx context.Context, host cluster.Node) (*apiv1.ListMovesResponse, error) {
 		return fleet.AtNode(ctx, s.fleet, host, fleet.Peer.ListMoves, q)
 	}) {
-		for _, m := range r.Value.GetMoves() {
+		for _, m := range r.GetMoves() {
 			told[[2]string{m.GetDesktop(), m.GetId()}] = m
 		}
 	}

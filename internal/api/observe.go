@@ -61,9 +61,9 @@ func (s *server) ObserveSite(ctx context.Context, q *apiv1.ObserveSiteRequest) (
 	}
 	slices.Sort(nodes)
 	sending := map[string]*apiv1.Move{}
-	for _, r := range fleet.Gather(ctx, slices.Compact(nodes), fleet.NeighboursWithin, s.observeNeighbour) {
-		answer.Out, answer.In = cmp.Or(answer.GetOut(), r.Value.GetOut()), cmp.Or(answer.GetIn(), r.Value.GetIn())
-		for _, m := range r.Value.GetMoves() {
+	for _, r := range fleet.Glean(ctx, slices.Compact(nodes), fleet.NeighboursWithin, s.observeNeighbour) {
+		answer.Out, answer.In = cmp.Or(answer.GetOut(), r.GetOut()), cmp.Or(answer.GetIn(), r.GetIn())
+		for _, m := range r.GetMoves() {
 			sending[m.GetDesktop()] = m
 		}
 	}

@@ -73,8 +73,8 @@ func describeSettings(state *ledger.State, inForce *settings.InForce) *apiv1.Sit
 // settingsRevision is a date after every order of the sites that answer, whatever the clocks say.
 func (s *server) settingsRevision(ctx context.Context) *apiv1.GetRevisionResponse {
 	r := revision.Revision{At: time.Now()}
-	for _, answer := range fleet.Gather(ctx, s.fleet.Sites(), lookWithin, s.settingsAt) {
-		for _, site := range answer.Value {
+	for _, answer := range fleet.Glean(ctx, s.fleet.Sites(), lookWithin, s.settingsAt) {
+		for _, site := range answer {
 			if latest := site.GetLatest().AsTime(); !r.At.After(latest) {
 				r.At = latest.Add(time.Microsecond)
 			}

@@ -42,8 +42,9 @@ func (s *server) statusOf(ctx context.Context, site cluster.Site) (*apiv1.Site, 
 		s.Site.Do(func() { status.LostSites = field.Texts(s.Site.Agent.State().Lost()) })
 		if alarms := <-stock; status.GetLeader() != "" {
 			client.AddAlarms(status, alarms...)
-			seen := fleet.Gather(ctx, []cluster.Node{cluster.Node(status.GetLeader())}, fleet.NeighboursWithin, s.observeNeighbour)[0].Value
-			status.Out, status.In = seen.GetOut(), seen.GetIn()
+			for _, seen := range fleet.Glean(ctx, []cluster.Node{cluster.Node(status.GetLeader())}, fleet.NeighboursWithin, s.observeNeighbour) {
+				status.Out, status.In = seen.GetOut(), seen.GetIn()
+			}
 		}
 		return status, nil
 	}

@@ -16956,7 +16956,7 @@ type LostDesktop struct {
 	AbsentNodes []string `protobuf:"bytes,10,rep,name=absent_nodes,json=absentNodes,proto3" json:"absent_nodes,omitempty"`
 	// The latest that a node which answers has, if any. Only a plan has it.
 	Snapshot *Snapshot `protobuf:"bytes,410,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	// The nodes that did not answer, and may have a later checkpoint or snapshot. Only a plan has them.
+	// The nodes that did not answer, and may have a later checkpoint or snapshot.
 	UnheardNodes  []string `protobuf:"bytes,411,rep,name=unheard_nodes,json=unheardNodes,proto3" json:"unheard_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

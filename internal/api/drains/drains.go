@@ -98,8 +98,8 @@ func (s *Drainer) refuges(ctx context.Context, names []string) (sites []cluster.
 		sites = append(sites, site)
 	}
 	if len(names) == 0 {
-		for _, r := range fleet.Gather(ctx, s.Fleet.Sites(), fleet.AnswerWithin, s.StatusOf) {
-			if site := cluster.Site(r.Value.GetName()); r.Value.GetLeader() != "" && !r.Value.GetDraining() && site != s.Self.Site() {
+		for _, r := range fleet.Glean(ctx, s.Fleet.Sites(), fleet.AnswerWithin, s.StatusOf) {
+			if site := cluster.Site(r.GetName()); r.GetLeader() != "" && !r.GetDraining() && site != s.Self.Site() {
 				sites = append(sites, site)
 			}
 		}
@@ -257,12 +257,12 @@ func (s *Drainer) waits(ctx context.Context, steps []ledger.Step) map[string]str
 		names[i] = step.Name
 	}
 	waits := map[string]string{}
-	for i, r := range fleet.Gather(ctx, names, fleet.HedgeAfter/2, func(ctx context.Context, name string) (*apiv1.GetDesktopResponse, error) {
+	for _, r := range fleet.Glean(ctx, names, fleet.HedgeAfter/2, func(ctx context.Context, name string) (*apiv1.GetDesktopResponse, error) {
 		return s.Desktop(ctx, &apiv1.GetDesktopRequest{Name: name, WithDeleted: true})
 	}) {
-		for _, m := range r.Value.GetDesktop().GetMoves() {
+		for _, m := range r.GetDesktop().GetMoves() {
 			if m.GetState() == apiv1.MoveState_MOVE_STATE_WAITING && m.GetReason() != "" {
-				waits[names[i]] = fmt.Sprintf("its move to %s waits: %s", cmp.Or(m.GetToNode(), m.GetTo()), m.GetReason())
+				waits[r.GetDesktop().GetName()] = fmt.Sprintf("its move to %s waits: %s", cmp.Or(m.GetToNode(), m.GetTo()), m.GetReason())
 			}
 		}
 	}

@@ -40,6 +40,16 @@ func Gather[Name ~string, T any](ctx context.Context, sites []Name, within time.
 	return results
 }
 
+// Glean is Gather for answers that only add detail to something that is true without them. It leaves out those that have not come.
+func Glean[Name ~string, T any](ctx context.Context, sites []Name, within time.Duration, ask func(context.Context, Name) (T, error)) (answers []T) {
+	for _, r := range Gather(ctx, sites, within, ask) {
+		if r.Err == nil {
+			answers = append(answers, r.Value)
+		}
+	}
+	return answers
+}
+
 // Collect joins the lists of the sites that answer, and names those that do not.
 func Collect[T any](ctx context.Context, sites []cluster.Site, ask func(context.Context, cluster.Site) ([]T, error)) (all []T, unreachable []string) {
 	all, unreachable, _ = CollectOrder(ctx, sites, ask)

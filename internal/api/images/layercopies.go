@@ -23,6 +23,9 @@ import (
 func (s *Library) holdings(ctx context.Context, nodes []cluster.Node) map[cluster.Node][]string {
 	held := map[cluster.Node][]string{}
 	for i, r := range fleet.Gather(ctx, nodes, layersWithin, s.layersOf) {
+		if r.Err != nil {
+			continue
+		}
 		for _, h := range r.Value.GetHoldings() {
 			held[nodes[i]] = h.GetLayers()
 		}

@@ -1,16 +1,19 @@
 package images
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
 	"connectrpc.com/connect"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/client"
 	"github.com/driftdesk/driftdesk/internal/api/fault"
 	"github.com/driftdesk/driftdesk/internal/api/field"
 	"github.com/driftdesk/driftdesk/internal/api/fleet"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/base/page"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 )
 
@@ -22,14 +25,21 @@ func ErrPrivate(what string) error {
 // errIfPrivate refuses a caller who names a user's disk by its hash. It asks every site, since a node fetches a layer from any that answers.
 func (s *Library) errIfPrivate(ctx context.Context, layers []string) error {
 	var private, public []string
+	var unheard error
 	for _, r := range fleet.Gather(ctx, s.Fleet.Sites(), fleet.AnswerWithin, func(ctx context.Context, site cluster.Site) (*apiv1.FindImageResponse, error) {
 		return s.FindImage(ctx, &apiv1.FindImageRequest{Site: string(site), Layers: layers})
 	}) {
 		private, public = append(private, r.Value.GetPrivateLayers()...), append(public, r.Value.GetPublicLayers()...)
+		unheard = cmp.Or(unheard, r.Err)
 	}
 	for _, layer := range private {
 		if !slices.Contains(public, layer) {
 			return ErrPrivate("layer " + layer)
+		}
+	}
+	for _, layer := range field.Without(layers, public) {
+		if hash, err := page.ParseHash(layer); err == nil && unheard != nil && !s.Depot.Has(hash) { // this site would know of one that it has
+			return fault.Unavailable("layer %s may be a user's disk at a site that does not answer: %s", layer, client.Message(unheard))
 		}
 	}
 	return nil

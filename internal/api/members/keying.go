@@ -86,7 +86,7 @@ func (s *Registry) lossesCanBeSigned(ctx context.Context) bool {
 		return false
 	}
 	for _, r := range fleet.Gather(ctx, s.Fleet.Sites(), fleet.AnswerWithin, s.StatusOf) {
-		if r.Value.GetProtocol() < ledger.GuardedSince {
+		if r.Err != nil || r.Value.GetProtocol() < ledger.GuardedSince {
 			return false
 		}
 	}

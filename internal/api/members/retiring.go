@@ -50,7 +50,7 @@ func (s *Registry) retire(ctx context.Context, ids []pki.CredentialID) error {
 	lost := s.Ledger.LostSites()
 	sites := field.Without(s.Roster.Sites(), field.Texts(lost))
 	for i, r := range fleet.Gather(ctx, sites, fleet.AnswerWithin, s.StatusOf) {
-		if !knowsOnly(r.Value, lost) {
+		if r.Err != nil || !knowsOnly(r.Value, lost) {
 			return fmt.Errorf("site %s may know of another loss", sites[i])
 		}
 	}

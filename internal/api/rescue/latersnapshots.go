@@ -40,7 +40,7 @@ func (s *Rescuer) planLost(ctx context.Context, known recovery.Sightings, lost .
 	}
 	for _, d := range desktops {
 		snap := latest[d.GetId()]
-		d.Snapshot, d.UnheardNodes = snap.GetSnapshot(), unheard
+		d.Snapshot, d.UnheardNodes = snap.GetSnapshot(), slices.Concat(d.GetUnheardNodes(), field.Without(unheard, d.GetUnheardNodes()))
 		for _, c := range d.GetCheckpoints() {
 			later := snap.GetEpoch() > c.GetEpoch() || d.GetSnapshot().GetTaken().AsTime().After(c.GetAsOf().AsTime())
 			c.BehindSnapshot = snap != nil && later && snap.GetRoot() != c.GetRoot()

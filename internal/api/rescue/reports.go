@@ -22,7 +22,7 @@ func reportOf(s *apiv1.Sighting) recovery.Report {
 func describeLost(d recovery.Lost) *apiv1.LostDesktop {
 	return &apiv1.LostDesktop{
 		Name: d.Name, Id: d.ID, Site: string(d.Site), Epoch: uint64(d.Epoch), DeletedEpoch: uint64(d.Trashed),
-		StandbySites: field.Texts(d.Standbys), AsideNodes: field.Texts(d.Aside), AbsentNodes: field.Texts(d.Absent),
+		StandbySites: field.Texts(d.Standbys), AsideNodes: field.Texts(d.Aside), AbsentNodes: field.Texts(d.Absent), UnheardNodes: field.Texts(d.Unheard),
 		Checkpoints: field.Map(d.Checkpoints, func(c recovery.Checkpoint) *apiv1.Checkpoint {
 			return &apiv1.Checkpoint{
 				Desktop: d.Name, Node: string(c.Node), AsOf: timestamppb.New(c.At), Epoch: uint64(c.Epoch), Root: c.Root, User: c.User, Layers: c.Layers, Keeper: c.Keeper, Deleted: c.Deleted,
@@ -36,6 +36,7 @@ func lostOf(d *apiv1.LostDesktop) recovery.Lost {
 	return recovery.Lost{
 		Name: d.GetName(), ID: d.GetId(), Site: cluster.Site(d.GetSite()), Epoch: cluster.Epoch(d.GetEpoch()), Trashed: cluster.Epoch(d.GetDeletedEpoch()),
 		Standbys: field.Names[cluster.Site](d.GetStandbySites()), Aside: field.Names[cluster.Node](d.GetAsideNodes()), Absent: field.Names[cluster.Node](d.GetAbsentNodes()),
+		Unheard: field.Names[cluster.Node](d.GetUnheardNodes()),
 		Checkpoints: field.Map(d.GetCheckpoints(), func(c *apiv1.Checkpoint) recovery.Checkpoint {
 			return recovery.Checkpoint{
 				Node: cluster.Node(c.GetNode()), At: c.GetAsOf().AsTime(), Epoch: cluster.Epoch(c.GetEpoch()),

@@ -59,7 +59,7 @@ func (s *Rescuer) StaleTwin(ctx context.Context, d *ledger.Desktop) bool {
 // tellStandbys gives the sites that hold standbys the latest word of their desktops.
 func (s *Rescuer) tellStandbys(ctx context.Context, known recovery.Sightings) {
 	news := known.News()
-	fleet.Gather(ctx, slices.Collect(maps.Keys(news)), fleet.AnswerWithin, func(ctx context.Context, site cluster.Site) (*apiv1.RecordSightingsResponse, error) {
+	fleet.Glean(ctx, slices.Collect(maps.Keys(news)), fleet.AnswerWithin, func(ctx context.Context, site cluster.Site) (*apiv1.RecordSightingsResponse, error) {
 		return s.RecordSightings(ctx, &apiv1.RecordSightingsRequest{Site: string(site), Sightings: field.Map(news[site], describeReport)})
 	})
 }
@@ -108,7 +108,11 @@ func (s *Rescuer) ListSightings(ctx context.Context, q *apiv1.ListSightingsReque
 			standbys[d.GetName()] = d
 		}
 	}
-	for _, c := range s.siteCheckpoints(ctx, up, slices.Collect(maps.Keys(standbys))) {
+	kept, unheard := s.siteCheckpoints(ctx, up, slices.Collect(maps.Keys(standbys)))
+	for _, d := range standbys {
+		d.UnheardNodes = unheard
+	}
+	for _, c := range kept {
 		if d := standbys[c.GetDesktop()]; d != nil {
 			d.Checkpoints = append(d.Checkpoints, c)
 		}
@@ -116,18 +120,20 @@ func (s *Rescuer) ListSightings(ctx context.Context, q *apiv1.ListSightingsReque
 	return answer, nil
 }
 
-// siteCheckpoints returns what those of the nodes that answer have kept, the keepers' first.
-func (s *Rescuer) siteCheckpoints(ctx context.Context, nodes []cluster.Node, names []string) (all []*apiv1.Checkpoint) {
+// siteCheckpoints returns what those of the nodes that answer have kept, the keepers' first, and the other nodes.
+func (s *Rescuer) siteCheckpoints(ctx context.Context, nodes []cluster.Node, names []string) (all []*apiv1.Checkpoint, unheard []string) {
 	if len(names) == 0 {
-		return nil
+		return nil, nil
 	}
-	for _, r := range fleet.Gather(ctx, nodes, fleet.AnswerWithin/2, func(ctx context.Context, node cluster.Node) (*apiv1.ListCheckpointsResponse, error) {
+	for i, r := range fleet.Gather(ctx, nodes, fleet.AnswerWithin/2, func(ctx context.Context, node cluster.Node) (*apiv1.ListCheckpointsResponse, error) {
 		return fleet.AtNode(ctx, s.Fleet, node, fleet.Peer.ListCheckpoints, &apiv1.ListCheckpointsRequest{Names: names})
 	}) {
-		all = append(all, r.Value.GetCheckpoints()...)
+		if all = append(all, r.Value.GetCheckpoints()...); r.Err != nil {
+			unheard = append(unheard, string(nodes[i]))
+		}
 	}
 	keepers := slices.DeleteFunc(slices.Clone(all), func(c *apiv1.Checkpoint) bool { return !c.GetKeeper() })
-	return append(keepers, slices.DeleteFunc(all, (*apiv1.Checkpoint).GetKeeper)...)
+	return append(keepers, slices.DeleteFunc(all, (*apiv1.Checkpoint).GetKeeper)...), unheard
 }
 
 // ListCheckpoints says what this node has kept of some desktops.

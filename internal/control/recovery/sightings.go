@@ -23,6 +23,8 @@ type Lost struct {
 
 	// These nodes may have a later copy than any checkpoint: they have set one aside, or are away from a site that has forgotten the desktop.
 	Aside, Absent []cluster.Node
+
+	Unheard []cluster.Node // of its standbys' sites, which have not said what checkpoints they have
 }
 
 // Sighting returns its place, as ledgers have that.
@@ -151,6 +153,7 @@ func (k Sightings) Lost() (desktops []Lost) {
 				merged.Trashed = max(merged.Trashed, r.Trashed)
 				merged.Standbys = append(merged.Standbys, r.Standbys...)
 				merged.Absent = append(merged.Absent, r.Absent...)
+				merged.Unheard = append(merged.Unheard, r.Unheard...)
 				merged.Aside = append(merged.Aside, r.Aside...)
 				merged.Checkpoints = append(merged.Checkpoints, r.Checkpoints...)
 			}

@@ -83,6 +83,17 @@ func TestADrainedSitesCopyStillCountsAndGrowsOld(t *testing.T) {
 	require.EqualValues(t, north, m.show().GetOffsite().GetSite())
 }
 
+func TestALostDesktopsPlanNamesTheNodesThatDidNotAnswer(t *testing.T) {
+	w := onLoopback(t)
+	w.stranded("alice")
+	w.hit(w.KillDaemon, w.Nodes(south)...)
+	w.must("site", "declare-lost", "south", "--switched-off", "--yes", "--any-plan")
+	w.hit(w.KillDaemon, "north/3")
+	w.eventually(func(c *assert.CollectT) {
+		assert.Contains(c, w.on(desk).run("desktop", "recover", "alice").stdout, "may have a later checkpoint or snapshot on north/3, which did not answer")
+	})
+}
+
 func TestADesktopWhoseDiskIsServedIsNotPutToSleep(t *testing.T) {
 	w := twoSites(t)
 	m := w.idle("alice").open(baseImage(baseKey))
