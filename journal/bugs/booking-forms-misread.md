@@ -13,3 +13,5 @@ To refuse every unknown column would have refused nearly every real export, whic
 **Test.** `TestNoColumnThatWouldChangeABookingIsPassedOver` and `TestAShortYearIsReadOnlyWhereItIsLikely`.
 
 **Cost.** A sheet with a harmless later date, such as the end of a contract, needs `--ignore`.
+
+The tester of this fix found ticked-cancellation-is-booked: a cell with only a tick or a cross has no words, and so counted as empty. Such a cell is now refused.

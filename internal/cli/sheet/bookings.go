@@ -105,7 +105,7 @@ func (t *table) booking(record record, at map[Column]int, layouts []string) (b B
 		return ""
 	}
 	b = Booking{Row: Row{Line: record.line, Name: cell(Name), User: cell(User)}, Site: cell(site)}
-	b.Cancelled = slices.Contains(cancellations, plain(cell(status))) || !slices.Contains(denials, plain(cell(cancelled)))
+	b.Cancelled = slices.Contains(cancellations, gist(cell(status))) || !slices.Contains(denials, gist(cell(cancelled)))
 	switch b.Date, err = parseDate(cell(date), layouts); {
 	case t.errIfStray(record) != nil:
 		return b, t.errIfStray(record)
@@ -113,9 +113,9 @@ func (t *table) booking(record record, at map[Column]int, layouts []string) (b B
 		return b, b.Errorf("the row names no desktop or user")
 	case err != nil:
 		return b, b.Errorf("column date: %w", err)
-	case !slices.Contains(slices.Concat(denials, affirmations, cancellations), plain(cell(cancelled))):
+	case !slices.Contains(slices.Concat(denials, affirmations, cancellations), gist(cell(cancelled))):
 		return b, b.Errorf("column cancelled: %.40q is neither yes nor no", cell(cancelled))
-	case !b.Cancelled && !slices.Contains([]string{"", "booked", "confirmed", "active", "accepted", "approved", "reserved", "checkedin"}, plain(cell(status))):
+	case !b.Cancelled && !slices.Contains([]string{"", "booked", "confirmed", "active", "accepted", "approved", "reserved", "checkedin"}, gist(cell(status))):
 		return b, b.Errorf("column status: %.40q is neither booked nor cancelled", cell(status))
 	}
 	return b, nil
@@ -124,12 +124,15 @@ func (t *table) booking(record record, at map[Column]int, layouts []string) (b B
 var (
 	cancellations = strings.Fields("cancel cancelled canceled deleted declined")
 	affirmations  = strings.Fields("yes y true 1 x")
-	denials       = append(strings.Fields("no n false 0 none"), "")
+	denials       = append(strings.Fields("no n false 0 none -"), "")
 
 	// Columns with these in their headings say whether a booking holds, or for how many days.
 	qualifies = regexp.MustCompile(`cancel|delet|declin|recur|repeat|series`)
 	counts    = regexp.MustCompile(`^(numberof)?days$`)
 )
+
+// gist is a cell's words, or else its signs, since a tick or a cross says something too.
+func gist(cell string) string { return cmp.Or(plain(cell), cell) }
 
 // errIfPassedOver refuses a row that has, in a column which is not read, what would change its booking.
 func (t *table) errIfPassedOver(record record, b Booking, at map[Column]int, layouts []string, o Options) error {
@@ -139,7 +142,7 @@ func (t *table) errIfPassedOver(record record, b Booking, at map[Column]int, lay
 		}
 		cell := record.cell(i)
 		other, err := parseDate(cell, layouts)
-		switch said := plain(cell); {
+		switch said := gist(cell); {
 		case err == nil && other.After(b.Date), counts.MatchString(plain(heading)) && said != "" && said != "1":
 			return b.Errorf("column %.80q may make this a booking of several days: give each day its own row, or give --ignore with that heading", heading)
 		case slices.Contains(cancellations, said), qualifies.MatchString(plain(heading)) && !slices.Contains(denials, said):

@@ -65,6 +65,7 @@ func TestNoColumnThatWouldChangeABookingIsPassedOver(t *testing.T) {
 		{"End date", "2027-03-04", booked}, {"End", "17:00", booked}, {"Created", "2027-02-01", booked}, {"Days", "1", booked},
 		{"Leaves", "2028-01-01", booked}, {"Desk", "4.12", booked}, {"Recurring", "No", booked},
 		{"Cancelled", "TRUE", "x true"}, {"Is canceled?", "", booked}, {"Cancelled", "FALSE", booked}, {"Cancelled", "maybe", "neither yes nor no"},
+		{"Cancelled", "✓", "neither yes nor no"}, {"Status", "❌", "neither booked nor cancelled"}, {"Recurring", "☑", other}, {"Cancelled", "-", booked},
 		{"Cancelled on", "2027-02-01", other}, {"Outcome", "Cancelled", other}, {"Recurrence", "Weekly", other},
 	} {
 		require.Contains(t, bookingsIn("desktop,date,site,"+c.heading+"\nann,2027-03-04,x,"+c.cell), c.want, c)
