@@ -33,6 +33,9 @@ type Checks struct {
 	Rescue   bool          // the desktop would otherwise reboot, which is worse than a long freeze
 }
 
+// OutlastsAttempt reports whether a check would not end while an ordinary attempt is open, or has failed to in a pause that waited for it.
+func (c Checks) OutlastsAttempt() bool { return c.Took > time.Second || c.Late > mostLateChecks }
+
 // RestAfterRehearsal returns the time until the next.
 func RestAfterRehearsal(took time.Duration) time.Duration {
 	return max((rehearsalPart-1)*took, betweenRehearsals)

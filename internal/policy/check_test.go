@@ -71,3 +71,9 @@ func TestADryRunRefusesAMoveWhoseCheckWouldNotFit(t *testing.T) {
 	_, _, _, err = p.Run()
 	require.NoError(t, err)
 }
+
+func TestOnlyALongOrLateCheckOutlastsAnAttempt(t *testing.T) {
+	for c, want := range map[Checks]bool{{Took: time.Second, Late: mostLateChecks}: false, {Took: 2 * time.Second}: true, {Late: mostLateChecks + 1}: true} {
+		require.Equal(t, want, c.OutlastsAttempt(), c)
+	}
+}

@@ -11,3 +11,5 @@
 **Test.** `TestRequestsLeaveARescueAloneAndTheLastIsCarriedOutAfterIt`.
 
 **Cost.** Such a request teaches the desktop's habits nothing.
+
+The tester of this fix found replaced-move-still-promised: `move list` reads events, and went on saying of a replaced request that it would be asked for again. Its end is now recorded a second time.

@@ -11,3 +11,7 @@
 **Test.** `TestAHostWaitsForItsDrainOnlyWhileThatMakesProgress`, which has both triggers, and a transfer that begins again for ever.
 
 **Cost.** A rescue that can never end may be waited for through six sessions, where it was two.
+
+## Rebooted while hashing
+
+The tester of this fix found rescue-rebooted-while-hashing. A desktop that has never moved must have its memory hashed before a byte is sent, which on a busy host outlasted `failover_after`. The first three passes over the memory now count as progress. The same test has that, and passes that never end.

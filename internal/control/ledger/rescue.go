@@ -81,6 +81,7 @@ func (t *txn) deferMove(d *Desktop, m Move, replacing string) {
 	m.Outcome, m.Reason, m.Ended = Superseded, reasonRescue, t.now
 	if earlier := d.deferred(); earlier != nil {
 		m.Reason, earlier.Reason = earlier.Reason, replacing
+		t.noteEnd(d, earlier, earlier.By) // for the second time
 	}
 	if m.To == t.Site && (m.ToNode == "" || m.ToNode == d.Host.Node) {
 		m.Outcome, m.Reason = Skipped, reasonThere

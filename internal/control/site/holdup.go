@@ -125,10 +125,15 @@ func (a *Agent) LedgerStuck() bool {
 // mostSessions is how often one move may begin its transfer again, as after a reload at its destination, and count as progress.
 const mostSessions = 3
 
+// mostPasses over the whole memory count too: one to hash it, and those that rehearse its check.
+const mostPasses = 3
+
 // headway is how far one drain has got with a desktop. The history counts earlier drains' tries too, and so cannot say.
 type headway struct {
 	since  time.Time // the drain's
 	rescue bool      // which has its tries anew
+
+	passed, enough int64 // as its machine counts the memory that it has read
 
 	tries, sessions int    // of the drain, and of its present move
 	move            string // that one
@@ -136,18 +141,25 @@ type headway struct {
 	least           int64 // that the session has had left to send
 }
 
-// noteProgress counts a transfer that has less left than ever, unless the drain has tried both peers already.
+// noteProgress counts a transfer that has less left than ever, unless the drain has tried both peers already, and the reading that it needs.
 func (d *desktop) noteProgress() {
 	a, m, h := d.agent, d.record.Pending(), &d.headway
 	if m == nil || a.cfg.Remaining == nil {
 		return
 	}
+	var passed int64
+	if reader, ok := d.machine.(interface{ Passed() int64 }); ok {
+		passed = reader.Passed()
+	}
+	if since, rescue := a.ledger.Drains[a.cfg.Self.Node].Since, a.ledger.Rescues(d.record); !since.Equal(h.since) || rescue && !h.rescue {
+		*h = headway{since: since, rescue: rescue, passed: passed, enough: passed + mostPasses*d.record.Spec.MemoryBytes}
+	}
+	if passed > h.passed && h.passed < h.enough {
+		h.passed, a.holdups.progressed = passed, a.now()
+	}
 	left, session, ok := a.cfg.Remaining(d.name)
 	if !ok {
 		return
-	}
-	if since, rescue := a.ledger.Drains[a.cfg.Self.Node].Since, a.ledger.Rescues(d.record); !since.Equal(h.since) || rescue && !h.rescue {
-		*h = headway{since: since, rescue: rescue}
 	}
 	switch {
 	case m.ID != h.move:

@@ -28,6 +28,7 @@ type Machine struct {
 
 	hashed atomic.Pointer[hashtree.Tree] // a clone of some earlier tree, for those who must not wait for mu
 	prints atomic.Pointer[fingerprints]
+	passed atomic.Int64 // pages, by sweeps and rehearsals
 
 	suspects   suspects
 	requests   requests

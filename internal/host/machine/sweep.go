@@ -21,12 +21,16 @@ type reader interface {
 // Audit hashes the whole memory as it is, trusting no tracker, no fingerprint and no earlier hash.
 func (m *Machine) Audit() (*hashtree.Tree, error) { return m.sweep(m.Memory(), pace.Begin) }
 
+// Passed returns the bytes that passes over the whole memory have gone through so far.
+func (m *Machine) Passed() int64 { return m.passed.Load() * page.Size }
+
 // sweep hashes the whole memory.
 func (m *Machine) sweep(r reader, begin func() pace.Piece) (*hashtree.Tree, error) {
 	var setting sync.Mutex
 	tree := hashtree.New(m.Memory().Pages())
 	return tree, parallel.Chunks(tree.Pages(), sweepChunk, func(from, to int) error {
 		defer begin().End()
+		defer m.passed.Add(int64(to - from))
 		first, h := page.Number(from), m.newHasher()
 		var found [sweepChunk]page.Hash
 		err := m.visitData(r, first, to-from, func(n page.Number, content []byte) { h.add(found[:], int(n-first), n, content) })

@@ -114,6 +114,13 @@ func TestAHostWaitsForItsDrainOnlyWhileThatMakesProgress(t *testing.T) {
 	}
 	for name, prepare := range map[string]func(stage) (left func() (int64, int)){
 		"slow": func(s stage) func() (int64, int) { return func() (int64, int) { return int64(never - s.now), 1 } },
+		"slow to hash": func(s stage) func() (int64, int) {
+			began := s.now
+			s.passed = func() int64 {
+				return s.d.record.Spec.MemoryBytes * int64((s.now-began)/time.Millisecond) / (4 * s.failoverAfter).Milliseconds()
+			}
+			return func() (int64, int) { return 1, 1 }
+		},
 		"slow, and begun again": func(s stage) func() (int64, int) {
 			began, length := s.now, 2*s.failoverAfter-soon
 			return func() (int64, int) { return int64(never - (s.now-began)%length), int((s.now - began) / length) }
@@ -151,6 +158,7 @@ func TestAHostWaitsForItsDrainOnlyWhileThatMakesProgress(t *testing.T) {
 	t.Run("for ever beginning again", func(t *testing.T) {
 		playOn(t, smallSpills, *plays, func(s stage) {
 			defer s.node("a/1").afflict()()
+			s.passed = func() int64 { return s.d.record.Spec.MemoryBytes * int64(s.now/(soon/4)) }
 			slowDrain(s, func() (int64, int) { return 1, int(s.now / (soon / 4)) })
 			s.run(2 * soon)
 			require.NotEqual(s, s.node("a/1"), s.failsOver("a"))

@@ -59,12 +59,21 @@ func (p *process) String() string {
 	return fmt.Sprintf("%s in epoch %d on %s", p.desktop.name, p.epoch, p.node)
 }
 
-func (p *process) Config() guest.Config   { return guest.Config{Desktop: p.desktop.name} }
-func (p *process) Epoch() cluster.Epoch   { return p.epoch }
-func (p *process) LeaseEnd() clock.Time   { return p.lease }
-func (p *process) Paused() bool           { return !p.resumed }
-func (p *process) Exited() bool           { return p.exited }
-func (p *process) PoweredOff() bool       { return false }
+func (p *process) Config() guest.Config { return guest.Config{Desktop: p.desktop.name} }
+func (p *process) Epoch() cluster.Epoch { return p.epoch }
+func (p *process) LeaseEnd() clock.Time { return p.lease }
+func (p *process) Paused() bool         { return !p.resumed }
+func (p *process) Exited() bool         { return p.exited }
+func (p *process) PoweredOff() bool     { return false }
+
+// Passed is as for a real machine, where a script gives it.
+func (p *process) Passed() int64 {
+	if p.node.w.passed == nil {
+		return 0
+	}
+	return p.node.w.passed()
+}
+
 func (p *process) Trouble() string        { return p.trouble }
 func (p *process) Lease(until clock.Time) { p.change(func() { p.lease = until }) }
 func (p *process) Pause()                 { p.change(func() { p.resumed = false }) }

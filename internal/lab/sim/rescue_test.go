@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"syscall"
@@ -147,6 +148,14 @@ func TestRequestsLeaveARescueAloneAndTheLastIsCarriedOutAfterIt(t *testing.T) {
 				s.command("a", ledger.RequestMove{Name: s.d.name, ID: fmt.Sprint("trip", i), To: to})
 				require.Equal(s, rescue, s.record("a/2").Pending().ID)
 			}
+			s.run(soon / 4)
+			latest := ""
+			for e := range s.state("a").Events.Backward {
+				if e.Move == "trip0" {
+					latest = cmp.Or(latest, e.Detail)
+				}
+			}
+			require.Contains(s, latest, "a later request")
 			rounds.stop()
 			s.isRescued()
 			s.runsOn(string(last), 2*soon)

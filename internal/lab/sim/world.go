@@ -50,6 +50,8 @@ type world struct {
 	// check says how long a pause's check of the memory takes, and whether the tracker has missed a write. Nil is at once, and no.
 	check func() (takes time.Duration, missed bool)
 
+	passed func() int64 // how much of its memory each process has had read; may be nil
+
 	// patient has every pause last as long as its check, as a rescue's may.
 	patient bool
 

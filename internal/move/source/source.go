@@ -139,7 +139,10 @@ func (s *Source) Guest() *machine.Machine { return s.guest }
 // Allowances returns the checks with what the move may do if no pause has room to read all of the memory.
 func (s *Source) Allowances(c policy.Checks) policy.Checks {
 	c.Waivable = s.cfg.MayMoveUnverified
-	s.cfg.Site.Read(func(state *ledger.State) { c.Rescue = state.Rescues(state.Desktop(s.Record.Name)) })
+	s.cfg.Site.Read(func(state *ledger.State) {
+		c.Rescue = state.Rescues(state.Desktop(s.Record.Name))
+		c.Waivable = c.Waivable || c.Rescue && state.Version < ledger.Version7 && c.OutlastsAttempt() // which a leader of version 6 would end
+	})
 	return c
 }
 
