@@ -13,7 +13,7 @@ The last changes only timers. Ownership never depends on one (M8), and the model
 
 Two things had to follow.
 
-- The ledger polls an attempt after 2 s, which would end the pause. A rescue's gets 10 s more, and its source asks for the poll 2 s after RELEASE, so that a fault after the check is settled as quickly as ever. A leader of 9656ac03 does not wait. I first took that to cost a retry, and a tester showed that it [costs the memory](bugs/rescue-beside-old-leader-reboots.md).
+- The ledger polls an attempt after 2 s, which would end the pause. A rescue's gets 10 s more, and its source asks for the poll 2 s after RELEASE, so that a fault after the check is settled as quickly as ever. A leader of 9656ac03 does not wait. I first took that to cost a retry, and a tester showed that such a rescue [never ends](bugs/rescue-beside-old-leader-never-ends.md).
 - READY gets 1 s in place of 250 ms, since the check takes the cores that the last delta needs.
 
 The first version decided on the longer wait as the attempt opened. The simulation showed a drain that became a rescue 700 ms into its attempt, so the poll now asks each time.

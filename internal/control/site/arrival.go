@@ -287,6 +287,7 @@ func (v *arrival) report(frozeAt, resumed clock.Time) {
 	d, report := v.d, v.image.Report
 	handed := ledger.Handed{Root: report.Source.Disk, At: d.agent.cfg.Loop.Wall().Add(frozeAt.Sub(d.agent.now())).UnixNano()}
 	closing := ledger.Close{Name: d.name, Epoch: v.epoch, Moved: true, Handed: handed}
+	why := d.whyPaused() // while the record still has the old host
 	var warmed clock.Time
 	measure := func() {
 		pause := max(warmed, resumed).Sub(frozeAt)
@@ -294,7 +295,7 @@ func (v *arrival) report(frozeAt, resumed clock.Time) {
 		d.log.Info("arrived", "epoch", v.epoch, "freeze", report.Freeze)
 		d.agent.Propose(closing, nil)
 		if resumed.Sub(frozeAt) > handoff.MaxFreeze {
-			d.stalled(pause, inDoubt)
+			d.stalled(pause, why)
 		} else {
 			d.stalled(pause, "its emulator was slow to get it going after a move")
 		}

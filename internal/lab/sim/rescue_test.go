@@ -63,6 +63,8 @@ func TestARescuesPauseLastsAsLongAsItsCheck(t *testing.T) {
 				s.isRescued()
 				require.Equal(s, first.takes != 2*handoff.SettleAfter, checks > 1)
 				require.GreaterOrEqual(s, s.record("a/2").Move("").Report.Freeze, 2*handoff.SettleAfter*9/10)
+				require.Contains(s, fmt.Sprint(s.record("a/2").Stalls), "the check of its memory")
+				require.NotContains(s, fmt.Sprint(s.record("a/2").Stalls), "in doubt")
 			})
 		})
 	}

@@ -104,11 +104,11 @@ func TestASiteLearnsTheSettingsThatItMissed(t *testing.T) {
 		})
 	})
 	t.Run("before its upgrade", func(t *testing.T) {
-		playOn(t, beforeTheUpgrade, *plays, func(s stage) {
-			s.upgrades(s.site("a")...)
+		playOn(t, inVersion5, *plays, func(s stage) {
+			s.upgradesTo(ledger.Version6, s.site("a")...)
 			s.sets("a", "", "on_time", "1h")
 			s.run(soon)
-			s.upgrades(slices.Concat(s.site("b"), s.site("c"))...)
+			s.upgradesTo(ledger.Version6, slices.Concat(s.site("b"), s.site("c"))...)
 			s.run(15 * time.Second)
 			s.goBy("on_time", "1h", "a", "b", "c")
 		})
@@ -116,11 +116,11 @@ func TestASiteLearnsTheSettingsThatItMissed(t *testing.T) {
 }
 
 func TestAnUpgradeCarriesOverWhatTheFilesSetAndNamesThoseThatDiffer(t *testing.T) {
-	playOn(t, beforeTheUpgrade, *plays, func(s stage) {
+	playOn(t, inVersion5, *plays, func(s stage) {
 		s.node("a/1").file = map[string]string{"on_time": "1h"}
 		s.node("a/2").file = map[string]string{"on_time": "2h", "guest_allow": "none"}
 		s.node("a/3").file = map[string]string{"on_time": "2h"}
-		s.upgrades(s.nodes...)
+		s.upgradesTo(ledger.Version6, s.nodes...)
 		s.goBy("on_time", "2h", "a")
 		s.goBy("guest_allow", "none", "a")
 		require.Equal(s, []settings.Dissent{{Node: "a/1", Text: "1h"}}, s.dissents("a", "on_time"))
