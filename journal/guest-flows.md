@@ -129,7 +129,7 @@ Over UDP and TCP alike, the next server is asked when one refuses or fails, or h
 
 A move, a lapsed lease or a daemon's quick restart only delays a connection. Either end's reset waits up to 10 s for the data before it. Others come when:
 
-- the holder's node dies, its daemon is stopped or out of reach for 10 s, or its site's `guest_allow` comes to forbid it
+- the holder's node dies, its daemon is stopped or out of reach for 10 s, or `guest_allow` forbids it at either site
 - the guest stops before it has ended its data. A finished upload is still delivered
 - the desktop moves or has its daemon restarted while its process is one that 044f7a6 started
 

@@ -9,7 +9,9 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/driftdesk/driftdesk/internal/base/chans"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/guest/process"
 	"github.com/driftdesk/driftdesk/internal/guest/socket"
 	"github.com/driftdesk/driftdesk/internal/net/guestnet"
@@ -23,9 +25,10 @@ type holder struct {
 	*sender
 
 	// Guarded by the Exchange.
-	flows  int
-	silent int        // ticks since it last answered its guest
-	left   clock.Time // when that was first heard at another node, or zero while it is here
+	flows  []guestnet.Flow
+	epoch  cluster.Epoch // of the latest guest that it has answered
+	silent int           // ticks since it last answered its guest
+	left   clock.Time    // when that was first heard at another node, or zero while it is here
 }
 
 func (x *Exchange) folder(key guestnet.Key) string {
@@ -91,25 +94,20 @@ func (s server) attach(ctx context.Context, key guestnet.Key) {
 }
 
 func (s server) serveHolder(ctx context.Context, key guestnet.Key, h *holder) {
-	x, desktop, lists := s.Exchange, "", make(chan []guestnet.Flow, 1)
+	x, desktop, listed := s.Exchange, "", make(chan struct{}, 1)
 	serving, cancel := context.WithCancel(ctx)
 	defer cancel()
-	x.workers.Go(func() { s.review(serving, h, lists) })
+	x.workers.Go(func() { s.reviewHolder(serving, h, listed) })
 	h.line.Run(func(f guestnet.Frame) {
 		switch f.Key = key; f.Kind {
 		case guestnet.List:
-			flows := guestnet.DecodeFlows(f.Body)
 			if desktop == "" {
 				desktop = string(f.Node)
 			}
 			x.mu.Lock()
-			h.flows = len(flows)
+			h.flows = guestnet.DecodeFlows(f.Body)
 			x.mu.Unlock()
-			select { // only the latest counts
-			case <-lists:
-			default:
-			}
-			lists <- flows
+			chans.Signal(listed)
 		case guestnet.Sent, guestnet.Fetched:
 			x.workers.Go(func() {
 				if await(ctx, func() bool { return s.Uplink(desktop, f.Kind == guestnet.Fetched, int(f.Number)) }) == nil {
@@ -118,7 +116,7 @@ func (s server) serveHolder(ctx context.Context, key guestnet.Key, h *holder) {
 			})
 		case guestnet.Here:
 			x.mu.Lock()
-			if h.silent, h.left = 0, cmp.Or(h.left, clock.Now()); f.Node == x.cfg.Self {
+			if h.epoch, h.silent, h.left = f.Epoch, 0, cmp.Or(h.left, clock.Now()); f.Node == x.cfg.Self {
 				h.left = 0
 			}
 			x.mu.Unlock()
@@ -135,8 +133,12 @@ func (x *Exchange) deliverToHolder(f guestnet.Frame) {
 	adopted := x.adopted.Load()
 	x.mu.Lock()
 	h := x.holders[f.Key]
+	stale := h != nil && f.Epoch < h.epoch
 	x.mu.Unlock()
 	switch {
+	case f.Kind == guestnet.Cut && h != nil && !stale: // which a holder obeys whoever sends it
+		h.line.Send(f)
+		x.send(toGuest, guestnet.Frame{Kind: guestnet.Cut, Key: f.Key, Epoch: f.Epoch, Node: f.Node})
 	case !slices.Contains([]guestnet.Kind{guestnet.Carry, guestnet.Ping, guestnet.Again, guestnet.End}, f.Kind):
 	case h != nil:
 		f.Number += uint64(clock.Now())
@@ -162,7 +164,7 @@ func (x *Exchange) pruneHolders() {
 	slices.SortFunc(absent, func(a, b *holder) int { return cmp.Compare(b.left, a.left) })
 	flows := 0
 	for i, h := range absent {
-		if flows += h.flows; i >= maxAbsent || flows > maxAbsentFlows {
+		if flows += len(h.flows); i >= maxAbsent || flows > maxAbsentFlows {
 			h.line.Send(end)
 		}
 	}
@@ -173,7 +175,7 @@ func (x *Exchange) Holding() (flows int) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	for _, h := range x.holders {
-		flows += h.flows
+		flows += len(h.flows)
 	}
 	return flows
 }

@@ -45,22 +45,65 @@ func (s server) cutIfForbidden(ctx context.Context, to netip.AddrPort, cut func(
 	}
 }
 
-// review cuts the flows in a holder's lists that an earlier daemon or policy allowed, and the present one does not. It returns when ctx ends.
-func (s server) review(ctx context.Context, h *holder, lists <-chan []guestnet.Flow) {
-	var flows []guestnet.Flow
+// review calls judge at each signal and each change of policy, with what picks the flows that are then forbidden. It returns when ctx ends.
+func (s server) review(ctx context.Context, listed <-chan struct{}, judge func(forbidden func([]guestnet.Flow) []guestnet.Flow)) {
 	for ctx.Err() == nil {
 		now, replaced, err := s.current(ctx)
 		if err != nil {
 			return
 		}
-		if flows := slices.DeleteFunc(slices.Clone(flows), func(f guestnet.Flow) bool { return !now.forbids(ctx, f.To()) }); len(flows) > 0 {
-			h.line.Send(guestnet.Frame{Kind: guestnet.Cut, Body: guestnet.EncodeFlows(flows...)})
-		}
+		judge(func(flows []guestnet.Flow) []guestnet.Flow {
+			return slices.DeleteFunc(slices.Clone(flows), func(f guestnet.Flow) bool { return !now.forbids(ctx, f.To()) })
+		})
 		select {
-		case flows = <-lists:
+		case <-listed:
 		case <-replaced:
 		case <-ctx.Done():
 		}
+	}
+}
+
+// reviewHolder cuts a holder's flows that an earlier daemon or policy allowed, and the present one does not.
+func (s server) reviewHolder(ctx context.Context, h *holder, listed <-chan struct{}) {
+	s.review(ctx, listed, func(forbidden func([]guestnet.Flow) []guestnet.Flow) {
+		s.Exchange.mu.Lock()
+		flows := h.flows
+		s.Exchange.mu.Unlock()
+		if flows = forbidden(flows); len(flows) > 0 {
+			h.line.Send(guestnet.Frame{Kind: guestnet.Cut, Body: guestnet.EncodeFlows(flows...)})
+		}
+	})
+}
+
+// reviewGuest holds the flows that a guest has at other nodes to this site's policy, as well as to their own.
+func (s server) reviewGuest(ctx context.Context, line *guestnet.Line, listed <-chan struct{}) {
+	x := s.Exchange
+	s.review(ctx, listed, func(forbidden func([]guestnet.Flow) []guestnet.Flow) {
+		for _, t := range x.tiesWhere(func(t *tie) bool { return t.line == line && t.node != x.cfg.Self }) {
+			x.mu.Lock()
+			flows := t.flows
+			x.mu.Unlock()
+			flows = forbidden(flows)
+			x.mu.Lock()
+			t.forbidden = flows
+			x.mu.Unlock()
+			x.enforce(t)
+		}
+	})
+}
+
+// enforce has a holder cut the flows that this site forbids. One whose daemon answers pings but no cut, as in protocol version 6, loses all its flows.
+func (x *Exchange) enforce(t *tie) {
+	const mostUnheeded, inOneMessage = 4, 100
+	x.mu.Lock()
+	flows, deaf := t.forbidden, t.unheeded >= mostUnheeded
+	x.mu.Unlock()
+	if deaf && len(flows) > 0 {
+		x.giveUp(t)
+		return
+	}
+	for some := range slices.Chunk(flows, inOneMessage) {
+		x.send(toHolder, t.frame(guestnet.Cut, guestnet.EncodeFlows(some...)))
 	}
 }
 

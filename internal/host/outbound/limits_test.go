@@ -83,7 +83,7 @@ func TestANodeThatHoldsTooMuchEndsTheFlowsOfThoseThatLeftFirst(t *testing.T) {
 			x := NewExchange(ExchangeConfig{Self: "a/1"})
 			var latest [4]func() guestnet.Frame // of one whose guest is here, and then the first to leave
 			for i := range 1 + c.absent {
-				h := &holder{sender: newSender(nil), flows: c.flowsEach, left: clock.Time(i)}
+				h := &holder{sender: newSender(nil), flows: make([]guestnet.Flow, c.flowsEach), left: clock.Time(i)}
 				if i < len(latest) {
 					h.sender, latest[i] = overheard(t)
 				}

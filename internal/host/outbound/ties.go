@@ -24,6 +24,9 @@ type tie struct {
 	// Guarded by the Exchange.
 	silent int // ticks
 	flows  []guestnet.Flow
+
+	forbidden []guestnet.Flow // those of them that this site's policy does not allow
+	unheeded  int             // pings that have been answered since a cut of those was
 }
 
 type tieKey struct {
@@ -35,6 +38,10 @@ type tieKey struct {
 func (s server) serveGuest(serving context.Context, g Guest, conn net.Conn) {
 	x, line, c := s.Exchange, guestnet.NewLine(conn), g.Config()
 	desktop := sha256.Sum256([]byte(c.Desktop + "/" + c.DesktopID))
+	reviewing, cancel := context.WithCancel(serving)
+	defer cancel()
+	listed := make(chan struct{}, 1)
+	x.workers.Go(func() { s.reviewGuest(reviewing, line, listed) })
 	line.Run(func(f guestnet.Frame) {
 		if f.Desktop = [8]byte(desktop[:]); f.Kind == guestnet.Open {
 			s.startHolder(serving, f.Key, c.Desktop)
@@ -44,6 +51,7 @@ func (s server) serveGuest(serving context.Context, g Guest, conn net.Conn) {
 			x.mu.Lock()
 			t.flows = guestnet.DecodeFlows(f.Body)
 			x.mu.Unlock()
+			chans.Signal(listed)
 		case f.Kind != guestnet.Open && clock.Now() < g.LeaseEnd() && x.admit(t.sender, c.Desktop, f):
 			x.send(toHolder, t.frame(f.Kind, f.Body))
 		}
@@ -99,9 +107,15 @@ func (x *Exchange) deliverToGuest(f guestnet.Frame) {
 	if t == nil || t.node != f.Node {
 		return
 	}
+	if f.Kind == guestnet.Cut {
+		t.unheeded = 0
+		return
+	}
 	switch t.line.Send(f); f.Kind {
 	case guestnet.Here: // which alone shows that both directions work
-		t.silent = 0
+		if t.silent = 0; len(t.forbidden) > 0 {
+			t.unheeded++
+		}
 	case guestnet.Gone:
 		if delete(x.ties, t.tieKey); len(t.flows) > 0 {
 			x.cfg.Log.Info("a guest has lost the holder of some flows", "desktop", t.guest.Config().Desktop, "holder", t.node, "flows", len(t.flows))
@@ -111,13 +125,19 @@ func (x *Exchange) deliverToGuest(f guestnet.Frame) {
 
 func (x *Exchange) pingHolders() {
 	for _, t := range x.tiesWhere(func(t *tie) bool { t.silent++; return t.silent > holderGoneAfter }) {
-		x.deliverToGuest(t.frame(guestnet.Gone, nil))
-		if !t.guest.Paused() { // or a successor may reach it
-			x.send(toHolder, t.frame(guestnet.End, nil))
-		}
+		x.giveUp(t)
 	}
 	for _, t := range x.tiesWhere(func(*tie) bool { return true }) {
 		x.send(toHolder, t.ping())
+		x.enforce(t)
+	}
+}
+
+// giveUp resets all the flows that a guest has at a holder.
+func (x *Exchange) giveUp(t *tie) {
+	x.deliverToGuest(t.frame(guestnet.Gone, nil))
+	if !t.guest.Paused() { // or a successor may reach it
+		x.send(toHolder, t.frame(guestnet.End, nil))
 	}
 }
 

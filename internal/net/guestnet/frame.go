@@ -33,7 +33,7 @@ const (
 	End                     // to a holder: reset every flow
 	Gone                    // to a supervisor: the holder has ended, or does not answer
 	List                    // to a daemon: Body is the holder's flows. A holder gives its desktop's name as Node.
-	Cut                     // from a daemon to its holder: reset the flows in Body
+	Cut                     // to a holder, from its daemon or its guest's: reset the flows in Body. The first answers the second with an empty one
 	Sent                    // from a holder, and back once the uplink has had time for them: Number bytes went to the outside
 	Fetched                 // likewise, for bytes from the outside
 )

@@ -55,6 +55,18 @@ func Undelivered(conn net.Conn) int {
 	})
 }
 
+// Delivered reports whether a TCP socket that has ended its data has had all of that acknowledged, even if it has been reset since.
+func Delivered(conn net.Conn) bool {
+	const fin = 1
+	return query(conn, func(fd int) (int, error) {
+		left, err := unix.IoctlGetInt(fd, unix.SIOCOUTQ)
+		if err != nil || left > fin {
+			return 0, err
+		}
+		return 1, nil
+	}) == 1
+}
+
 // WasReset reports whether the other end has reset the connection before it ended its data. No later call or read is told so.
 func WasReset(conn net.Conn) bool {
 	return query(conn, func(fd int) (int, error) { return unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_ERROR) }) == int(unix.ECONNRESET)

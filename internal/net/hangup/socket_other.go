@@ -21,5 +21,8 @@ func Unread(net.Conn) int { return 0 }
 // Undelivered is zero.
 func Undelivered(net.Conn) int { return 0 }
 
+// Delivered is true.
+func Delivered(net.Conn) bool { return true }
+
 // WasReset is false.
 func WasReset(net.Conn) bool { return false }

@@ -74,6 +74,8 @@ type holder struct {
 	cuts    map[guestnet.Flow]func()
 	owed    map[guestnet.Kind]uint64         // see spend
 	sockets map[*guestnet.Flow]guestnet.Flow // one may outlast its flow, to finish an upload
+
+	receipts receipts
 }
 
 // Run takes one daemon after another at the listener. It returns when it has nothing left to do for a guest that has ended or is elsewhere.
@@ -86,7 +88,7 @@ func Run(ctx context.Context, listener net.Listener, spec Spec) (err error) {
 	h := &holder{
 		spec: spec, end: end, wake: make(chan struct{}, 1), tunnel: guestnet.NewTunnel(clock.Now(), guestnet.Position{}),
 		known: map[guestnet.Flow]bool{}, cuts: map[guestnet.Flow]func(){}, owed: map[guestnet.Kind]uint64{},
-		sockets: map[*guestnet.Flow]guestnet.Flow{},
+		sockets: map[*guestnet.Flow]guestnet.Flow{}, receipts: receipts{},
 	}
 	h.changed.L = &h.mu
 	if h.router, err = lan.NewRouter(func() { chans.Signal(h.wake) }, func(f guestnet.Flow) (net.Conn, error) { return h.open(ctx, f) }); err != nil {
@@ -96,12 +98,13 @@ func Run(ctx context.Context, listener net.Listener, spec Spec) (err error) {
 	daemons.Go(func() { h.serveDaemons(ctx, listener) })
 	for swept := clock.Time(0); ctx.Err() == nil; {
 		h.mu.Lock()
+		h.collect()
 		now, wait := clock.Now(), sweepBusy
 		if now.Sub(swept) >= sweepBusy {
-			h.sweep()
-			swept, wait = now, sweepIdle
+			if swept = now; !h.sweep() {
+				wait = sweepIdle
+			}
 		}
-		h.collect()
 		wait = min(wait, h.tunnel.Flush(now, h.frame(guestnet.Carry), h.line.Send).Sub(now))
 		h.mu.Unlock()
 		select {
@@ -176,7 +179,7 @@ func (h *holder) obey(f guestnet.Frame) {
 	}
 }
 
-// finish resets every flow but the uploads that are whole. Those were taken under the lease, and the guest was told so.
+// finish resets every flow but the uploads that are whole. Those were taken under the lease.
 func (h *holder) finish() {
 	h.cut(h.router.Bereave())
 	h.ended, h.lease = true, math.MaxInt64
@@ -194,7 +197,9 @@ func (h *holder) cut(flows []guestnet.Flow) {
 
 func (h *holder) route(ip header.IPv4) {
 	if f, ok := guestnet.FlowOf(ip); ok {
-		h.known[f] = true
+		if h.known[f] = true; h.receipts.repeats(f, ip, h.tunnel.Put) {
+			return
+		}
 	}
 	h.router.Route(ip)
 }
@@ -203,17 +208,19 @@ func (h *holder) collect() {
 	for ip := h.router.Take(); ip != nil; ip = h.router.Take() {
 		if f, ok := guestnet.FlowOfAnswer(ip); ok {
 			h.known[f] = true
+			h.receipts.withhold(f, ip, h.tunnel.Put)
 		}
 		h.tunnel.Put(ip)
 	}
 }
 
-// sweep tells the guest which flows have ended, behind their last packets, and the daemon which are left.
-func (h *holder) sweep() {
+// sweep tells the guest which flows have ended, behind their last packets, and the daemon which are left. It reports whether a receipt waits.
+func (h *holder) sweep() (waiting bool) {
 	live := h.router.Flows()
 	h.collect()
+	waiting = h.receipts.release(h.tunnel.Put)
 	for f := range h.known {
-		if !live[f] && h.tunnel.Note(f) {
+		if r := h.receipts[f]; !live[f] && (r == nil || r.withheld == nil) && h.tunnel.Note(f) {
 			delete(h.known, f)
 			delete(h.cuts, f)
 		}
@@ -228,4 +235,5 @@ func (h *holder) sweep() {
 	if len(h.sockets) == 0 && (h.ended || h.node != "" && h.node != h.spec.Node && len(h.known) == 0 && h.tunnel.Idle()) {
 		h.end()
 	}
+	return waiting
 }

@@ -9,8 +9,11 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"gvisor.dev/gvisor/pkg/tcpip/adapters/gonet"
+	"gvisor.dev/gvisor/pkg/tcpip/network/ipv4"
 )
 
 func isReset(t *testing.T, conn net.Conn) {
@@ -83,16 +86,22 @@ func away(t *testing.T) (a, b *node, _ *desktop, _ net.Conn) {
 	return a, b, d, conn
 }
 
-func TestAFlowOutlivesEitherDaemonButNotANewRuleAtItsHolder(t *testing.T) {
+func TestAFlowOutlivesEitherDaemonButNotANewRuleAtEither(t *testing.T) {
 	a, b, _, conn := away(t)
 	a.stop()
 	a.start(far.Port())
 	require.Equal(t, "a", exchange(t, conn, "a"))
 	b.stop()
-	b.start(far.Port() + 1)
+	b.start(far.Port())
 	require.Equal(t, "b", exchange(t, conn, "b"))
 	a.stop()
 	a.start(far.Port() + 1)
+	isReset(t, conn)
+	a.serverIsReset()
+
+	a, b, _, conn = away(t)
+	b.stop()
+	b.start(far.Port() + 1)
 	isReset(t, conn)
 	a.serverIsReset()
 }
@@ -104,6 +113,56 @@ func TestAFlowEndsOnceItsHoldersDaemonIsGivenARuleThatForbidsIt(t *testing.T) {
 	a.allow(far.Port() + 1)
 	isReset(t, conn)
 	a.serverIsReset()
+}
+
+func TestAFlowEndsOnceItsGuestsSiteForbidsIt(t *testing.T) {
+	for _, how := range []string{"before the move", "after it", "beside an older daemon"} {
+		t.Run(how, func(t *testing.T) {
+			w := newWorld(t)
+			a, b := w.node("a/1"), w.node("b/1")
+			w.noCuts.Store(how == "beside an older daemon")
+			d := a.boot("anns")
+			conn := d.dial()
+			exchange(t, d.dialUDP(), "?")
+			if how != "before the move" {
+				d.move(b)
+				require.Equal(t, "a", exchange(t, conn, "a"))
+			}
+			if b.allow(far.Port() + 1); how == "before the move" {
+				d.move(b)
+			}
+			await(t, "the holder has no socket left", func() bool {
+				if w.noCuts.Load() {
+					b.exchange.Load().Tick()
+				}
+				return len(w.ended) > 0 && a.exchange.Load().Holding() == 0
+			})
+			w.serverIsReset()
+			isReset(t, conn)
+		})
+	}
+}
+
+func TestASiteCutsNoFlowThatItAllowsNorOneOfALaterEpoch(t *testing.T) {
+	w := newWorld(t)
+	a, b, c := w.node("a/1"), w.node("b/1"), w.node("c/1")
+	d, other := a.boot("anns"), farAddress
+	kept := d.dial()
+	other.Port++
+	a.allow(0)
+	cut, err := gonet.DialTCP(d.inside.Stack, other, ipv4.ProtocolNumber)
+	require.NoError(t, err)
+	require.NoError(t, cut.SetDeadline(time.Now().Add(patience)))
+	d.move(b)
+	isReset(t, cut)
+	require.Equal(t, "b", exchange(t, kept, "b"))
+
+	d.fork(c)
+	require.Equal(t, "c", exchange(t, kept, "c"))
+	before := w.cuts.Load()
+	b.allow(other.Port)
+	await(t, "the stale copy's node has asked", func() bool { return w.cuts.Load() > before })
+	require.Equal(t, "c", exchange(t, kept, "c"))
 }
 
 func TestAHolderThatDiesResetsASilentConnection(t *testing.T) {

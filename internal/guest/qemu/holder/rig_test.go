@@ -44,8 +44,10 @@ type world struct {
 	nodes   sync.Map
 	crowded atomic.Bool // the uplink has no time for outward bytes
 	lossy   atomic.Bool
+	noCuts  atomic.Bool  // pass between nodes, as if those were of protocol version 6
 	sent    atomic.Int64 // messages between nodes
 	metered atomic.Int64 // bytes of them
+	cuts    atomic.Int64 // among them
 }
 
 func newWorld(t *testing.T) *world {
@@ -120,6 +122,11 @@ func (n *node) start(port uint16) {
 		Uplink: func(_ string, _ cluster.Node, size int) (bool, int64) { n.metered.Add(int64(size)); return true, 0 },
 		Send: func(to cluster.Node, payload []byte) {
 			other, _ := n.nodes.Load(to)
+			if f, _ := guestnet.DecodeFrame(payload[1:]); f.Kind == guestnet.Cut && n.noCuts.Load() {
+				return
+			} else if f.Kind == guestnet.Cut {
+				defer n.cuts.Add(1)
+			}
 			if x, lost := other.(*node).exchange.Load(), n.sent.Add(1)%7 == 0 && n.lossy.Load(); x != nil && !lost {
 				x.Receive(n.name, payload)
 			}
@@ -167,8 +174,10 @@ type desktop struct {
 	name   string
 	inside *guestnet.Stack
 
-	mu sync.Mutex // guards the stay, and its LAN
+	mu sync.Mutex // guards the rest, and the stay's LAN
 	*stay
+	fin   *uint32 // the number of the latest FIN that the card has taken
+	acked uint32  // in the latest segment for the guest
 }
 
 // A stay is a desktop's supervisor at one node.
@@ -214,11 +223,19 @@ func (d *desktop) serveCard() {
 		if err != nil {
 			break
 		}
-		d.inside.Put(frame[header.EthernetMinimumSize:n])
+		ip := header.IPv4(frame[header.EthernetMinimumSize:n])
+		if d.inside.Put(ip); ip.TransportProtocol() == header.TCPProtocolNumber {
+			d.acked = header.TCP(ip.Payload()).AckNumber()
+		}
 	}
 	header.Ethernet(frame).Encode(&header.EthernetFields{Type: header.IPv4ProtocolNumber})
 	for p := d.inside.Take(); p != nil; p = d.inside.Take() {
-		_ = unix.Send(card, append(frame[:header.EthernetMinimumSize], p...), unix.MSG_DONTWAIT) // a full card drops it
+		full := unix.Send(card, append(frame[:header.EthernetMinimumSize], p...), unix.MSG_DONTWAIT) != nil // and drops it
+		if ip := header.IPv4(p); !full && ip.TransportProtocol() == header.TCPProtocolNumber {
+			if segment := header.TCP(ip.Payload()); segment.Flags().Contains(header.TCPFlagFin) {
+				d.fin = new(segment.SequenceNumber() + uint32(len(segment.Payload())))
+			}
+		}
 	}
 }
 

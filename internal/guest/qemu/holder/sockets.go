@@ -35,12 +35,20 @@ func (h *holder) open(ctx context.Context, f guestnet.Flow) (net.Conn, error) {
 	h.mu.Lock()
 	h.sockets[&f] = f
 	h.cuts[f] = cut
+	r := new(receipt)
+	if !f.UDP() {
+		h.receipts[f] = r
+	}
 	q, full := guestnet.Request{Guest: h.guest, UDP: f.UDP(), To: f.To(), Handover: true}, len(h.sockets) > maxSockets
 	h.mu.Unlock()
 	context.AfterFunc(ctx, func() {
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		delete(h.sockets, &f)
+		if h.collect(); h.receipts[f] == r && (r.withheld == nil || !r.due()) { // in which case the guest's next FIN meets a reset
+			delete(h.receipts, f)
+		}
+		chans.Signal(h.wake)
 		h.changed.Broadcast()
 	})
 	var outside net.Conn
@@ -61,7 +69,7 @@ func (h *holder) open(ctx context.Context, f guestnet.Flow) (net.Conn, error) {
 	}
 	relayed := outside
 	if tcp, ok := outside.(halfCloser); ok {
-		relayed = untilTaken{tcp, ctx.Done()}
+		relayed = untilTaken{tcp, ctx.Done(), r}
 	}
 	go func() {
 		defer cut()
@@ -83,12 +91,24 @@ type halfCloser interface {
 // An untilTaken closes only once its server has all that was written, so that a drain counts what is still in this node's kernel.
 type untilTaken struct {
 	halfCloser
-	cut <-chan struct{}
+	cut     <-chan struct{}
+	receipt *receipt
+}
+
+func (u untilTaken) CloseWrite() error {
+	err := u.halfCloser.CloseWrite()
+	if err == nil {
+		u.receipt.delivered.Store(new(func() bool { return hangup.Delivered(u) }))
+	}
+	return err
 }
 
 func (u untilTaken) Close() error {
 	for began := time.Now(); hangup.Undelivered(u) > 0 && !chans.Closed(u.cut) && time.Since(began) < abandonedAfter; {
 		time.Sleep(sweepBusy)
+	}
+	if u.receipt.due() { // which a closed socket cannot tell
+		u.receipt.delivered.Store(new(func() bool { return true }))
 	}
 	return u.halfCloser.Close()
 }
