@@ -18,8 +18,11 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/guest/qemu/qmp"
+	"github.com/driftdesk/driftdesk/internal/guest/qemu/vdagent"
 	"github.com/driftdesk/driftdesk/internal/guest/socket"
 )
 
@@ -71,7 +74,7 @@ func (b *lastBytes) Write(p []byte) (int, error) {
 
 // startEmulator starts a QEMU whose machine is stopped. It calls started before anything waits for that process.
 // QEMU dies with the calling thread. The supervisor's end frees whatever an error leaves.
-func startEmulator(s spec, ram, disk, card, agent *os.File, c *console, u *uefi, started func(pid int) error) (*emulator, error) {
+func startEmulator(s spec, ram, disk, card *os.File, agent *vdagent.Agent, c *console, u *uefi, started func(pid int) error) (*emulator, error) {
 	if err := writeSeed(filepath.Join(s.Dir, seedFile), s.Config, s.Settings); err != nil {
 		return nil, err
 	}
@@ -86,11 +89,21 @@ func startEmulator(s spec, ram, disk, card, agent *os.File, c *console, u *uefi,
 	e := &emulator{setter: setter, cmd: confined(s.Program, s.arguments()...), dir: s.Dir, cpus: s.Settings.CPUs, ended: make(chan struct{})}
 	e.disk, e.extras = s.disk(), s.extras(latestModel)
 	e.cmd.Dir, e.cmd.Stdin, e.cmd.Stdout, e.cmd.Stderr = s.Dir, c.stdin, c.stdout, &e.complaint
-	e.cmd.ExtraFiles = []*os.File{ram, theirs, disk, card, agent, port}
+	e.cmd.ExtraFiles = []*os.File{ram, theirs, disk, card, agent.Theirs, port}
 	var waits chan struct{}
 	if u != nil {
 		e.cmd.ExtraFiles, waits = append(e.cmd.ExtraFiles, u.theirs...), u.asked
 	}
+	// A supervisor's sockets can close a moment before QEMU dies with it. QEMU would then tell even a stopped guest that its ports
+	// have lost their host, and so change a memory that is still to be read. It is given both ends, so that it sees no such thing.
+	kept, err := copiesOf(agent.Ours(), setter)
+	if err != nil {
+		return nil, err
+	}
+	for _, end := range kept {
+		defer end.Close()
+	}
+	e.cmd.ExtraFiles = append(e.cmd.ExtraFiles, kept...)
 	e.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := errors.Join(e.cmd.Start(), theirs.Close(), disk.Close(), card.Close(), port.Close()); err != nil {
 		return nil, fmt.Errorf("%w: %w", guest.ErrNoEmulator, err)
@@ -114,6 +127,20 @@ func startEmulator(s spec, ram, disk, card, agent *os.File, c *console, u *uefi,
 		return nil, fmt.Errorf("%w: %w", guest.ErrNoEmulator, e.explain(err))
 	}
 	return e, nil
+}
+
+// copiesOf returns files that a child can be given without making their sockets block.
+func copiesOf(agent int, setter *net.UnixConn) (copies []*os.File, failed error) {
+	add := func(fd uintptr) {
+		copied, err := unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0)
+		copies, failed = append(copies, os.NewFile(uintptr(copied), "port")), cmp.Or(failed, err)
+	}
+	add(uintptr(agent))
+	raw, err := setter.SyscallConn()
+	if err == nil {
+		err = raw.Control(add)
+	}
+	return copies, cmp.Or(err, failed)
 }
 
 func (e *emulator) configure(monitor net.Conn, arriving bool) (err error) {

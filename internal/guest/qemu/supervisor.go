@@ -128,7 +128,7 @@ func newSupervisor(ctx context.Context, s spec, shell *process.Shell) (v *superv
 		}
 		v.users.outbox = &firmware.Outbox{Store: &v.uefi.store}
 	}
-	v.qemu, err = startEmulator(s, shell.Region.File(), theirs, v.users.lan.Card.Theirs, v.users.agent.Theirs, v.users.console, v.uefi, func(pid int) error {
+	v.qemu, err = startEmulator(s, shell.Region.File(), theirs, v.users.lan.Card.Theirs, v.users.agent, v.users.console, v.uefi, func(pid int) error {
 		return shell.Track(s.Tracker, func() ([]memory.View, error) {
 			ram, err := shell.Region.ProtectIn(pid)
 			if err != nil {

@@ -3,6 +3,7 @@
 package qemu
 
 import (
+	"bytes"
 	"crypto/rand"
 	"fmt"
 	"os"
@@ -16,6 +17,8 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/guest"
 	"github.com/driftdesk/driftdesk/internal/guest/process"
+	"github.com/driftdesk/driftdesk/internal/guest/qemu/qmp"
+	"github.com/driftdesk/driftdesk/internal/guest/socket"
 )
 
 func TestAGuestMovesWithItsDiskQueueFull(t *testing.T) {
@@ -81,6 +84,33 @@ func TestAGuestThatPowersOffSaysSoToAnyDaemon(t *testing.T) {
 		require.Equal(t, g.Config().ID == v.Config().ID, g.PoweredOff())
 		require.NoError(t, g.Close())
 	}
+}
+
+// The wrapper lets QEMU outlive its supervisor, as it does for a moment by chance.
+func TestTheEndOfASupervisorChangesNoMemory(t *testing.T) {
+	r := newRig(t, process.TrackAuto)
+	v := r.running("echo read''y")
+	v.says("ready", 1)
+	v.pause()
+	r.driver.options.Program = filepath.Join(t.TempDir(), "qemu")
+	wrapper := "#!/bin/sh\nexec setpriv --pdeathsig clear qemu-system-x86_64 \"$@\" -qmp unix:late,server=on,wait=off\n"
+	require.NoError(t, os.WriteFile(r.driver.options.Program, []byte(wrapper), 0o700))
+	next := v.successor()
+	require.NoError(t, next.Restore(t.Context()))
+	before := next.memory()
+	late, err := socket.Dial(t.Context(), filepath.Join(r.driver.options.Dir, next.Config().ID, "late"))
+	require.NoError(t, err)
+	defer late.Close()
+	monitor, err := qmp.Open(late)
+	require.NoError(t, err)
+	defer monitor.Execute("quit", nil, nil) //nolint:errcheck // it may hang up first
+
+	next.Kill()
+	<-next.Done()
+	for range 2 { // the second is a later turn of its loop than any hang-up
+		require.NoError(t, monitor.Execute("query-status", nil, nil))
+	}
+	require.True(t, bytes.Equal(before, next.memory()))
 }
 
 // A node that is being shut down sends this signal, on which QEMU too ends with no error.

@@ -45,6 +45,7 @@ func TestALinuxGuestArrivesAfterAnAttemptWhoseReadyWasLate(t *testing.T) {
 	retried(func() { // where the spent process has the only copy of what was sent
 		from := g.host()
 		move(g.desktop, slices.DeleteFunc(g.Nodes(south), func(n cluster.Node) bool { return n == from })[0])
+		require.NotContains(t, g.log(from), "must be sent again")
 	})
 	g.eventually(func(c *assert.CollectT) { assert.Len(c, g.qemus(), 1) })
 	require.NotContains(t, g.console.said(), "rebooted")

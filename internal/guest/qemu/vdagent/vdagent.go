@@ -80,6 +80,9 @@ func New(state *State) (*Agent, error) {
 	return &Agent{Theirs: os.NewFile(uintptr(p.theirs), "agent"), state: state, port: p}, nil
 }
 
+// Ours returns the descriptor of the host's end.
+func (a *Agent) Ours() int { return a.port.ours }
+
 // Close closes both ends of the port.
 func (a *Agent) Close() error { return errors.Join(a.Theirs.Close(), unix.Close(a.port.ours)) }
 
