@@ -11,7 +11,7 @@ The [known issues](../docs/known-issues.md) are those with a test.
 
 ## Seen once, and not explained
 
-- [One cutover of the lived day had two different hashes](bugs/lived-day-state-differs.md). A false alarm of that form has been reproduced, and its fix is a patch.
+- [One cutover of the lived day had two different hashes](bugs/lived-day-state-differs.md). A false alarm of that form has been reproduced and mended, and the seed has yet to be played again.
 - In a cluster that was half upgraded, [no alarm named a starved node within 15 s](promise-check-of-release-6.md#the-audit-on-the-final-code).
 - After Driftdesk's moves in `tools/versus`, [an application failed the closing check](last-figures.md#against-qemu), with this release and with 7abad894. QEMU's guest passed it.
 - At a load of 300, a new guest showed its prompt and then did not answer its first command for five minutes. [Over 700 more boots](merging-the-core.md#failures-in-whole-runs-of-ci) did not show it.

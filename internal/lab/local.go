@@ -77,6 +77,11 @@ func (l local) start(ctx context.Context, abort context.CancelCauseFunc) (bed, f
 		stopWatching()
 		stats, err := l.bed.stats()
 		err = errors.Join(err, canary.Wait(), machines.Close())
+		for _, site := range options.Sites {
+			for _, node := range machines.Nodes(site.Name) {
+				err = errors.Join(err, l.noteMissedWrites(machines.LogPath(node)))
+			}
+		}
 		result.Shaper, result.ShaperLateness, result.DataFS = machines.Shaper(), report.Millis(stats.Lateness), machines.DataFS()
 		result.LongestSync, result.SharedProcesses = longestSync, shared
 		return err

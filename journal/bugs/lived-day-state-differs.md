@@ -1,6 +1,6 @@
 # One cutover of the lived day had two different hashes
 
-**This is open.** [A false alarm of the checker](#a-false-alarm-of-the-same-form) has been reproduced, and fits all that is known. That it was this one is not proven. Its fix and test are a patch, and the checker is unchanged.
+**This is open.** [A false alarm of the checker](#a-false-alarm-of-the-same-form) has been reproduced, and fits all that is known. That it was this one is not proven. [The checker is mended](#the-fix), and the seed has yet to be played again.
 
 **Found by** [the lived day at full size](../real-lived-day.md#the-runs-after-the-changes), at e7e9b37a on seed 7301.
 
@@ -16,11 +16,11 @@ Seed 7302 had none in 404 cutovers and 734 wakings, and nor had the two runs at 
 ## A false alarm of the same form
 
 A process hashes its disk in the background after it arrives, and takes a block early only before its own writes. If the desktop moves on inside the site meanwhile, the next process writes to the same replicas, and the first hashes those writes as part of its arrival.
-The checker allows for that in the hash of a departure, and not in that of an arrival. So it blames the move before, which was sound. A sleep and a quick waking should do the same.
+The checker allowed for that in the hash of a departure, and not in that of an arrival. So it blamed the move before, which was sound. A sleep and a quick waking should do the same.
 
 [move-on.patch](../../experiments/variants/move-on.patch) has the lab send each newcomer to another node at once, and changes nothing in the product. [move-on.toml](../../experiments/variants/move-on.toml) was played with it on one shared core, once each, without the pool.
 
-| | The checker as it is | With [overtaken-hash.patch](../../experiments/variants/overtaken-hash.patch) |
+| | The checker as it was | With a first patch |
 |---|---|---|
 | Arrivals still being hashed when the next process started | 3 | 6 |
 | `same-state` violations | **3, of just those** | 0 |
@@ -33,7 +33,13 @@ staff-1: left suburb/2 with memory 7ca42eea88b331ac9728ddfd475a6333 and disk cdc
 but reached office/2 with memory 7ca42eea88b331ac9728ddfd475a6333 and disk 2c63578a01d484222782419f4a8cbc2c at step 626
 ```
 
-With the patch such a cutover's memory and steps must still match, and it does not count as compared. Its unit test fails without the fix. Only the checker's own tests were run on it.
+## The fix
+
+The first patch still compared such a cutover's memory and steps, but not its disk. Searching for the set of later writes that explains the hash would take time exponential in their number.
+So the checker now takes the next arrival's hash that nothing has overtaken, and holds that to the acknowledged writes. This covers every block that has not been overwritten since, and any read of the others must still be linearizable.
+The same rule covers a second false alarm, which was only read: a replica thaws under a departed process if the desktop returns to another node of its site.
+
+The lab also fails a run in which a node on its machine logs a missed write. The tests are `TestAHashThatALaterProcessOvertakesIsHeldToTheWrites` and `TestAMissedWriteInANodesLogBreaksAPromise`.
 
 ## Why it fits
 
@@ -49,7 +55,7 @@ That run had no `same-state` violation in 37 cutovers and 196 wakings, and no no
 
 ## What is not known
 
-The run's logs are gone, so nothing shows that staff-30 was rebalanced, and **a difference in its memory is not ruled out**. The source's own audit would have logged a missed write, but the lab does not read that.
+The run's logs are gone, so nothing shows that staff-30 was rebalanced, and **a difference in its memory is not ruled out**. The source's own audit would have logged a missed write, but the lab did not read that.
 
 Reading the code cleared these, and none was tested.
 
@@ -57,6 +63,4 @@ Reading the code cleared these, and none was tested.
 - The old process's memory is only read, also as a leftover. The workload takes each page or block for the arrival's hash before it writes there.
 - The pool holds only stores' records, which are checked against their checksums as they are read.
 
-One more false alarm looks possible, and the patch does not cover it. The replica thaws if the desktop returns to another node of the site before the departed process has ended.
-
-**Next.** Apply the fix. Have the lab fail a run in which a node reports a missed write. Repeat seed 7301 with `--keep-logs`: `lab.log` has the time of each `started` and `hashed what came`.
+**Next.** Repeat seed 7301 with `--keep-logs`: `lab.log` has the time of each `started` and `hashed what came`.

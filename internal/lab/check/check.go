@@ -136,9 +136,8 @@ func (c *checker) checkCutovers() {
 			if left.Overlay.Slots == 0 || came.Overlay.Slots == 0 { // a stand-in of the last release gives only Disk, which covers the same blocks
 				want.Overlay = came.Overlay
 			}
-			// Inside a site both sides share one disk, so the old process may have hashed what the new one wrote.
-			if before.node.Site() == after.node.Site() && c.written(after.start.At, before.hashed) && want.Disk != came.Disk {
-				want.Disk, want.Overlay.Sum, settled = came.Disk, came.Overlay.Sum, c.checkOverlay(after)
+			if want.Disk != came.Disk && (c.overtaken(before, before.hashedDeparture) || c.overtaken(after, after.hashedArrival)) {
+				want.Disk, want.Overlay.Sum, settled = came.Disk, came.Overlay.Sum, c.checkDescendant(after)
 			}
 			if settled && c.woke(before, after) {
 				c.WakingsCompared++

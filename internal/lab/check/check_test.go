@@ -163,6 +163,50 @@ func TestADiskThatIsWrittenAtOnceAfterAMoveInsideASiteIsHeldToItsWrites(t *testi
 	}
 }
 
+func TestAHashThatALaterProcessOvertakesIsHeldToTheWrites(t *testing.T) {
+	for name, test := range map[string]struct {
+		next     cluster.Node
+		written  int
+		slow     probe.Kind // which hash of the first cutover is wrong
+		memory   byte
+		found    probe.Print // in a block that only the first process wrote
+		violated bool
+	}{
+		"the successor writes during the hashing": {"b/2", 1500, probe.Arrived, 1, 2, false},
+		"the first move has lost a write":         {"b/2", 1500, probe.Arrived, 1, 0, true},
+		"the memory differs too":                  {"b/2", 1500, probe.Arrived, 2, 2, true},
+		"it writes afterwards":                    {"b/2", 2500, probe.Arrived, 1, 2, true},
+		"it writes to another site's disk":        {"c/1", 1500, probe.Arrived, 1, 2, true},
+		"the desktop returns during the hashing":  {"a/2", 1500, probe.Departed, 1, 2, false},
+		"it returns, and has lost a write":        {"a/2", 1500, probe.Departed, 1, 0, true},
+		"it goes on to a third site":              {"c/1", 1500, probe.Departed, 1, 2, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			hash := func(kind probe.Kind, memory byte, first probe.Print) probe.Event {
+				overlay := probe.Overlay{Layout: workload.Layout{Blocks: 16}, Slots: 9}
+				for slot, print := range []probe.Print{7: first, 8: test.found} {
+					overlay.Sum.Add(slot, print)
+				}
+				return probe.Event{Kind: kind, Digest: probe.Digest{Memory: [16]byte{memory}, Disk: [16]byte{byte(first)}, Overlay: overlay}}
+			}
+			first := map[probe.Kind]probe.Print{probe.Departed: 1, probe.Arrived: 1}
+			first[test.slow] = 4
+			s, a := begin()
+			a.write(10, 12, 1, 2).pause(1000, 5).say(2000, hash(probe.Departed, 1, first[probe.Departed]))
+			b := s.on("b/1", 2).resume(1100, 5).write(1200, 1202, 3).pause(1300, 7)
+			b.say(2000, hash(probe.Arrived, test.memory, first[probe.Arrived])).say(2000, hash(probe.Departed, 1, 3))
+			c := s.on(test.next, 3).say(1400, probe.Event{Kind: probe.Started, From: 2, Progress: probe.Progress{Steps: 7}})
+			c.write(test.written, test.written+2, 4).say(3000, hash(probe.Arrived, 1, 3)).read(4000, 4, 2)
+			v := s.verdict()
+			require.Equal(t, 2, v.CutoversCompared)
+			require.Equal(t, test.violated, len(v.Violations) > 0, "%v", v.Violations)
+			for _, violation := range v.Violations {
+				require.Equal(t, SameState, violation.Promise)
+			}
+		})
+	}
+}
+
 func TestBrokenPromises(t *testing.T) {
 	for name, test := range map[string]struct {
 		tell func(s *story, a *actor)

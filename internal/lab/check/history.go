@@ -37,7 +37,8 @@ type process struct {
 	inFlight          map[uint64]*request
 	departed, arrived *probe.Digest
 	came, gone        clock.Time
-	hashed            clock.Time // when it gave departed
+
+	hashedDeparture, hashedArrival clock.Time
 }
 
 // heldAt reports whether the process was there at an instant, and had yet to run.
@@ -106,9 +107,9 @@ func (h *History) Add(from probe.Process, e probe.Event) {
 			}
 		}
 	case probe.Departed:
-		p.departed, p.hashed = new(e.Digest), e.At
+		p.departed, p.hashedDeparture = new(e.Digest), e.At
 	case probe.Arrived:
-		p.arrived = new(e.Digest)
+		p.arrived, p.hashedArrival = new(e.Digest), e.At
 	case probe.Came:
 		p.came = e.At
 	case probe.Gone:
@@ -196,9 +197,14 @@ func (h *History) cutovers() iter.Seq2[*run, *run] {
 	}
 }
 
-// written reports whether a write was sent from one instant to another.
-func (h *History) written(from, to clock.Time) bool {
-	return slices.ContainsFunc(h.requests, func(r *request) bool { return r.Write && from <= r.sent && r.sent <= to })
+// overtaken reports whether a hash that a run's process ended at an instant may have later processes' writes in it. Those of a site share one disk.
+func (h *History) overtaken(r *run, hashed clock.Time) bool {
+	later := func(p *process, epoch cluster.Epoch, at clock.Time) bool {
+		return p != r.process && epoch > r.start.Epoch && at <= hashed
+	}
+	return slices.ContainsFunc(h.runs, func(next *run) bool {
+		return next.node.Site() == r.node.Site() && later(next.process, next.start.Epoch, next.start.At)
+	}) && slices.ContainsFunc(h.requests, func(w *request) bool { return w.Write && later(w.by, w.epoch, w.sent) })
 }
 
 // fence returns when the desktop first ran in an epoch after this one.

@@ -5,6 +5,17 @@ import (
 	"github.com/driftdesk/driftdesk/internal/guest/standin/probe"
 )
 
+// checkDescendant is checkOverlay for the first hash of an arrival, from this run's on, that nothing has overtaken.
+// That covers every block which the run found, but for those that have been overwritten since.
+func (c *checker) checkDescendant(first *run) (settled bool) {
+	for _, r := range c.cutovers() {
+		if r.start.At >= first.start.At && r.arrived != nil && r.arrived.Err == "" && !c.overtaken(r, r.hashedArrival) {
+			return c.checkOverlay(r)
+		}
+	}
+	return false
+}
+
 // checkOverlay holds the disk that a run continued from against the writes that were acknowledged before it.
 // It reports whether that settled the matter. It does not if they differ, but a write with an unknown outcome may be why.
 func (c *checker) checkOverlay(after *run) (settled bool) {

@@ -6,6 +6,9 @@ import (
 	"github.com/driftdesk/driftdesk/internal/host/machine"
 )
 
+// MissedWrite is in each line of the log that tells of one, which the lab looks for.
+const MissedWrite = "the dirty-page tracker has missed a write"
+
 // audit follows a move away. It hashes the paused memory in full, since the pause may have had no room for a check.
 // The guest stays sealed until the site's ledger has the result.
 func (m *Mover) audit(guest *machine.Machine, seal machine.Seal, full *fullHash) (*hashtree.Tree, error) {
@@ -23,7 +26,7 @@ func (m *Mover) audit(guest *machine.Machine, seal machine.Seal, full *fullHash)
 		}
 	}
 	if err == nil && actual.Root() != seal.Memory {
-		m.cfg.Log.Error("the memory at the pause differs from what was sent: the dirty-page tracker has missed a write", "desktop", seal.Name, "move", seal.MoveID)
+		m.cfg.Log.Error("the memory at the pause differs from what was sent: "+MissedWrite, "desktop", seal.Name, "move", seal.MoveID)
 		found := ledger.Mismatch(seal)
 		found.Memory = actual.Root()
 		if err := m.cfg.Site.Wait(m.ctx, func(done func(error)) { m.cfg.Site.Agent.ReportMismatch(found, func() { done(nil) }) }); err != nil {

@@ -136,7 +136,7 @@ func (m *migration) vouch(paused time.Time) {
 		s.mover.cfg.Site.Do(a.departure.Vouch)
 	case a.live.Err() == nil: // or else the desktop has run meanwhile
 		if errors.Is(err, machine.ErrMissed) {
-			s.log.Warn("the dirty-page tracker has missed a write, which the next attempt will carry", "epoch", a.epoch)
+			s.log.Warn(MissedWrite+", which the next attempt will carry", "epoch", a.epoch)
 		}
 		s.mover.cfg.Site.Do(func() { a.departure.Abandon(fmt.Sprint("check the paused memory: ", err)) })
 	}

@@ -79,11 +79,18 @@ func Dial(ctx context.Context, address string, self Process) (*Conn, Orders, err
 		return nil, Orders{}, fmt.Errorf("reach the observer: %w", err)
 	}
 	self.Boot = boot
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	return greet(ctx, conn, self)
+}
+
+// greet takes the connection over.
+func greet(ctx context.Context, conn net.Conn, self Process) (_ *Conn, orders Orders, err error) {
+	spare := context.AfterFunc(ctx, func() { conn.Close() })
 	c := &Conn{conn: conn, in: bufio.NewReaderSize(conn, 1024)}
-	var orders Orders
 	if err = writeFrame(conn, self); err == nil {
 		orders, err = c.Next()
+	}
+	if !spare() {
+		err = context.Cause(ctx)
 	}
 	if err != nil {
 		conn.Close()

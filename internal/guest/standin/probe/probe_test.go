@@ -3,6 +3,7 @@ package probe
 import (
 	"bytes"
 	"context"
+	"net"
 	"path/filepath"
 	"testing"
 
@@ -80,6 +81,26 @@ func TestRefusals(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	require.ErrorIs(t, o.Churn(ctx, "d", 1, 1), context.Canceled)
+}
+
+// An expiring connection ends a context just as its first orders come.
+type expiring struct {
+	net.Conn
+	orders bytes.Buffer
+	expire func()
+}
+
+func (e *expiring) Read(p []byte) (int, error) { e.expire(); return e.orders.Read(p) }
+func (*expiring) Write(p []byte) (int, error)  { return len(p), nil }
+func (*expiring) Close() error                 { return nil }
+
+func TestAGreetingWhoseTimeRunsOutGivesNoClosedConnection(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	conn := &expiring{expire: cancel}
+	require.NoError(t, writeFrame(&conn.orders, Orders{Setup: testSetup}))
+	_, _, err := greet(ctx, conn, Process{Desktop: "d"})
+	require.ErrorIs(t, err, context.Canceled)
 }
 
 func FuzzReadFrame(f *testing.F) {
