@@ -509,6 +509,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [drained-sites-vouch-for-each-other](bugs/drained-sites-vouch-for-each-other.md) | Two drained sites counted each other's copies of an image |
 | [drained-twin-displaces-newer-disk](bugs/drained-twin-displaces-newer-disk.md) | A drained copy displaces a newer disk |
 | [dry-run-of-a-dead-desktop](bugs/dry-run-of-a-dead-desktop.md) | A dry run misled about a desktop that was not running |
+| [dying-qemu-writes-memory](bugs/dying-qemu-writes-memory.md) | A guest's memory differed after a retry inside its site |
 | [early-certificate-shuts-page](bugs/early-certificate-shuts-page.md) | A certificate that was not valid yet replaced the page's good one |
 | [ejected-card-stays-gone](bugs/ejected-card-stays-gone.md) | A device that a guest ejected stayed gone through its restarts, and came back at a move |
 | [ejected-disk-misses-restart](bugs/ejected-disk-misses-restart.md) | A guest that ejected its disk and restarted at once never booted |
@@ -673,6 +674,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [lagging-node-refuses-new-token](bugs/lagging-node-refuses-new-token.md) | A node that lagged refused a token that had just been issued |
 | [lapsed-token-returns-with-desktop](bugs/lapsed-token-returns-with-desktop.md) | A leaver's token opened a newcomer's desktop once that was given back |
 | [late-declare-lost-node](bugs/late-declare-lost-node.md) | A late `declare-lost` locked out a node that was up |
+| [late-delete-takes-new-snapshot](bugs/late-delete-takes-new-snapshot.md) | A late deletion took a newer snapshot of the same name |
 | [late-entries-wedge-voter](bugs/late-entries-wedge-voter.md) | Late entries from before a restore wedge the voter that stayed on |
 | [late-guest-blames-wan](bugs/late-guest-blames-wan.md) | A guest that answered late was said to have been cut off |
 | [late-listener-boots-old-disks](bugs/late-listener-boots-old-disks.md) | Two snapshots booted if the nodes that had heard from them answered late |
@@ -835,6 +837,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [pre-upgrade-backup-revives-tokens](bugs/pre-upgrade-backup-revives-tokens.md) | An only site's backup from before the upgrade revived revoked tokens |
 | [pre-upgrade-backup-runs-twice](bugs/pre-upgrade-backup-runs-twice.md) | A site restored from before its upgrade never reviewed its ledger |
 | [private-layer-left-on-one-node](bugs/private-layer-left-on-one-node.md) | An imported desktop was left with one copy of its layer |
+| [probe-dial-gives-closed-connection](bugs/probe-dial-gives-closed-connection.md) | A stand-in could be given a closed connection to the lab |
 | [push-fills-site](bugs/push-fills-site.md) | One `image push` stopped every desktop's writes at a site |
 | [push-publishes-private-import](bugs/push-publishes-private-import.md) | A push published the disk that an interrupted import had left |
 | [put-back-before-first-start](bugs/put-back-before-first-start.md) | A host that was put back to before a desktop's first boot emptied its disk |
@@ -928,6 +931,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [revocation-misses-cut-off-site](bugs/revocation-misses-cut-off-site.md) | A revoked token works on at a site that is cut off |
 | [revocation-recorded-twice](bugs/revocation-recorded-twice.md) | `events` showed one `token revoke` twice at each site |
 | [revocation-sent-to-dead-node](bugs/revocation-sent-to-dead-node.md) | A revocation was sent to a dead node five times running |
+| [revocation-with-desktop-revision-does-nothing](bugs/revocation-with-desktop-revision-does-nothing.md) | A revocation with a desktop's revision succeeded and revoked nothing |
 | [revoked-admin-signs-loss](bugs/revoked-admin-signs-loss.md) | A revoked admin's key could still sign the loss of a site |
 | [revoked-console-paste-runs-on](bugs/revoked-console-paste-runs-on.md) | A revoked user's paste went on into the console |
 | [revoked-port-input-runs-later](bugs/revoked-port-input-runs-later.md) | A revoked user's input to a port ran long after the revocation |
@@ -974,6 +978,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [site-clocks-erase-deleted](bugs/site-clocks-erase-deleted.md) | One wrong time server erased deleted desktops |
 | [site-drain-ends-with-no-layer](bugs/site-drain-ends-with-no-layer.md) | A site was called empty while it had the only copies of a disk |
 | [site-loss-outruns-plan](bugs/site-loss-outruns-plan.md) | `declare-lost --yes` gave up a desktop that its plan had not listed |
+| [site-policy-spares-held-flows](bugs/site-policy-spares-held-flows.md) | A site's policy spared the flows that its guests had opened elsewhere |
 | [site-recover-doubles-names](bugs/site-recover-doubles-names.md) | Two desktops ran under one name |
 | [site-recover-hides-risk](bugs/site-recover-hides-risk.md) | The plan of `site recover` called desktops safe that lost writes |
 | [site-recover-runs-desktop-twice](bugs/site-recover-runs-desktop-twice.md) | After `site recover` at a site that was cut off, a desktop ran twice for good |
@@ -1081,6 +1086,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [unlimited-restarts](bugs/unlimited-restarts.md) | A user's restarts had no limit |
 | [unread-ledger-refuses-sleeper](bugs/unread-ledger-refuses-sleeper.md) | A node that had just started refused a sleeper, for want of an upgrade |
 | [unsent-snapshots-displace-history](bugs/unsent-snapshots-displace-history.md) | Snapshots that never left their site displaced those at the other |
+| [unset-exceeds-snapshot-limit](bugs/unset-exceeds-snapshot-limit.md) | Withdrawing a setting let a desktop keep too many snapshots |
 | [unused-fork-restarts-daemon](bugs/unused-fork-restarts-daemon.md) | Two orders to recover one site ended a daemon |
 | [unit-makes-keys-look-restored](bugs/unit-makes-keys-look-restored.md) | The package's unit made every node's keys look restored |
 | [unix-socket-never-reset](bugs/unix-socket-never-reset.md) | A failed connection on a unix socket ended cleanly |

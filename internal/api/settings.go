@@ -116,7 +116,7 @@ func (s *server) settingOrderOf(ctx context.Context, q *apiv1.SetSettingRequest)
 		return o, fault.Invalid("%v", err)
 	}
 	s.Site.Do(func() {
-		err = settings.CheckBeside(s.Site.Agent.Settings().Agreed, s.Site.Agent.State().Settings.Carried, o)
+		err = settings.CheckBeside(s.Site.Agent.Settings().Agreed, s.Site.Agent.State(), o)
 	})
 	if err != nil {
 		return o, fault.Invalid("%v", err)

@@ -156,13 +156,19 @@ func Stated(n config.Node) map[string]string {
 	return stated
 }
 
-// CheckBeside says why an order does not go with the settings in force, if it does not. Withdrawing a value uncovers the one that was carried over, or the default.
-func CheckBeside(inForce config.Agreed, carried map[string]string, o ledger.SettingOrder) error {
+// CheckBeside says why an order does not go with the settings in force, if it does not. Withdrawing a value uncovers the one that was carried over while a file still has one, and else the default.
+func CheckBeside(inForce config.Agreed, state *ledger.State, o ledger.SettingOrder) error {
 	s, err := Find(o.Key)
 	if err != nil || s.safer == nil || !strings.HasPrefix(o.Key, "snapshots.") { // only their counts depend on each other
 		return err
 	}
-	changed, err := s.With(inForce, cmp.Or(o.Value, carried[o.Key], s.Text(config.DefaultAgreed())))
+	uncovered := s.Text(config.DefaultAgreed())
+	for _, file := range state.NodeFiles() {
+		if file[o.Key].Value != "" {
+			uncovered = cmp.Or(state.Settings.Carried[o.Key], uncovered)
+		}
+	}
+	changed, err := s.With(inForce, cmp.Or(o.Value, uncovered))
 	if err != nil || s.safer(changed, inForce) <= 0 { // orders that crossed may have left too many
 		return err
 	}

@@ -95,16 +95,17 @@ func TestOrdersThatAreRefused(t *testing.T) {
 	}
 	many := ledger.SettingOrder{Key: "snapshots.daily", Value: "190"}
 	require.NoError(t, CheckOrder(many.Key, "", many.Value))
-	require.ErrorContains(t, CheckBeside(config.DefaultAgreed(), nil, many), "over 200")
+	require.ErrorContains(t, CheckBeside(config.DefaultAgreed(), new(ledger.State), many), "over 200")
 }
 
 func TestWithdrawingACountOfSnapshotsKeepsToTheirLimit(t *testing.T) {
 	full, unset := config.DefaultAgreed(), ledger.SettingOrder{Key: "snapshots.daily"}
 	full.Snapshots.Hourly, full.Snapshots.Daily, full.Snapshots.Weekly = 199, 0, 0
-	require.ErrorContains(t, CheckBeside(full, nil, unset), "over 200")
-	require.NoError(t, CheckBeside(full, map[string]string{unset.Key: "1"}, unset))
+	state := new(ledger.State)
+	state.Settings.Carried = map[string]string{unset.Key: "1"} // which goes with the order, since no file has it
+	require.ErrorContains(t, CheckBeside(full, state, unset), "over 200")
 	full.Snapshots.Daily, full.Snapshots.Weekly = 100, 100
-	require.NoError(t, CheckBeside(full, nil, unset), "or nothing could mend a sum that is too large")
+	require.NoError(t, CheckBeside(full, state, unset), "or nothing could mend a sum that is too large")
 }
 
 func TestTheValueOfMostFilesIsCarriedOver(t *testing.T) {
