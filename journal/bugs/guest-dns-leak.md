@@ -12,4 +12,6 @@
 
 **What is left.** Queries can carry data out. A guest with a narrow `guest_allow` needs names too, and only a list of allowed ones could tell them apart. Records of other types, such as SRV and TXT, are passed on.
 
+Such a list has not been built. It needs a new setting, since the node's search domains alone would cut off every guest whose allowed server has a name elsewhere. It should hold only from the end of an upgrade, so that operators can set it first, and a connection that has asked for a zone must stop passing further questions unread.
+
 **Test.** `TestAGuestLearnsNoPrivateAddressThatItMayNotReach`. `TestAGuestThatMayNotReachTheInternetSendsItNoQuestion` is expected to fail.
