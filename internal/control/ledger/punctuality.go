@@ -73,17 +73,17 @@ type MoveRecord struct {
 
 // Moves yields the moves that have ended at the site, the latest first. Those are its arrivals, and its own moves that did not arrive.
 func (h Events) Moves(yield func(MoveRecord) bool) {
-	measured, cancelled := map[[2]string]Event{}, map[[2]string]bool{}
+	measured, listed := map[[2]string]Event{}, map[[2]string]bool{}
 	for e := range h.Backward {
 		key := [2]string{e.Subject, e.Move}
 		if e.Action == ActionMeasured {
 			measured[key] = e
 		}
 		m, ended := e.Ending()
-		if !ended || m.Outcome == Superseded && cancelled[key] { // it had given way to a rescue
+		if !ended || m.Outcome == Superseded && listed[key] { // it had given way to a rescue, and was then cancelled or replaced
 			continue
 		}
-		cancelled[key] = m.Outcome == Cancelled
+		listed[key] = m.Outcome == Cancelled || m.Outcome == Superseded
 		if later, ok := measured[key]; ok {
 			m.Report = later.report()
 			delete(measured, key)

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"syscall"
@@ -151,13 +150,13 @@ func TestRequestsLeaveARescueAloneAndTheLastIsCarriedOutAfterIt(t *testing.T) {
 				require.Equal(s, rescue, s.record("a/2").Pending().ID)
 			}
 			s.run(soon / 4)
-			latest := ""
-			for e := range s.state("a").Events.Backward {
-				if e.Move == "trip0" {
-					latest = cmp.Or(latest, e.Detail)
+			var listed []string
+			for m := range s.state("a").Events.Moves {
+				if m.ID == "trip0" {
+					listed = append(listed, m.Reason)
 				}
 			}
-			require.Contains(s, latest, "a later request")
+			require.Equal(s, []string{"a later request sent it to b"}, listed)
 			rounds.stop()
 			s.isRescued()
 			s.runsOn(string(last), 2*soon)
