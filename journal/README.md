@@ -346,7 +346,7 @@ Older entries name packages by paths such as `internal/ledger`. They now lie in 
 
 ## Bugs
 
-Each file says how a bug showed, its cause, its fix and what that cost. The [known issues](../docs/known-issues.md) are those that are open.
+Each file says how a bug showed, its cause, its fix and what that cost. The [known issues](../README.md#known-issues) are those that are open.
 
 | Entry | Subject |
 |---|---|

@@ -1,6 +1,6 @@
 # Open bugs that have no expected-to-fail test
 
-The [known issues](../docs/known-issues.md) are those with a test.
+The [known issues](../README.md#known-issues) are those with a test.
 
 | Bug | Why it has none |
 |---|---|

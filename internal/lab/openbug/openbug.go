@@ -1,4 +1,4 @@
-// Package openbug marks a test as expected to fail. docs/known-issues.md lists the bugs that have one.
+// Package openbug marks a test as expected to fail. The README's known issues list the bugs that have one.
 package openbug
 
 import (
@@ -21,7 +21,7 @@ func Shows(t testing.TB, name string, right func(T)) {
 	var v verdict
 	v.run(right)
 	if len(v.failures) == 0 {
-		t.Errorf("the open bug %s no longer shows: make this a plain test, and take it out of docs/known-issues.md", name)
+		t.Errorf("the open bug %s no longer shows: make this a plain test, and take it out of the README's known issues", name)
 		return
 	}
 	t.Logf("the open bug %s still shows: %s", name, v.failures[0])
