@@ -29,7 +29,8 @@ func newTokenIssueCommand() *cobra.Command {
 		Short: "Write a client file that opens a user's desktops",
 		Long: `Write a client file that opens a user's desktops, and nothing else.
 
-The file is all that 'driftdesk connect' needs. It holds the only copy of the token, so keep it as you would a password.`,
+The file is all that 'driftdesk connect' needs. It holds the only copy of the token, so keep it as you would a password.
+On the users' page, if there is one, the file's token is the sign-in code.`,
 		Example: `  driftdesk token issue alice --out alice.toml
   driftdesk token issue alice --for 8h --out - | gpg --encrypt --recipient alice`,
 		Args: takes("USER"),

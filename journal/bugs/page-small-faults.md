@@ -11,7 +11,7 @@
 | A crashed guest had a green dot | Only traffic to a port made the node ask whether it lived | Keys that go unread do too. It is reported if its network stays silent for 30 s as well | The last part of the test in lan/knock_test.go |
 | No warning came before a token ended | The event was not in the page's list | It is shown above the screen | `TestThePageSendsNoOrderThatWasCancelledWhileItWaited` |
 | A booking was not made | Choosing a day reset the place | A place that has been chosen stays | The same |
-| Typing was dropped in silence after five minutes offline | The error was discarded | The page says so | None, since it takes five minutes |
+| Typing was dropped in silence after five minutes offline | The error was discarded | The page says so, and again once it is back | None, since it takes five minutes |
 | A sleeper that was being opened "wakes when you open it" | The list's words were used | It is called waking | None |
 
 **Cost.** None was measured. A guest that has never used its network is still not reported when it crashes.

@@ -73,8 +73,9 @@ func TestThePageSignsInOnlyWhomItShould(t *testing.T) {
 	away.reads("sign-in", "Paste the sign-in code") // though it was not there to hear her sign out
 	away.giveCode(ann.code)
 	away.reads("desktops", `^anns\s`)
-	away.close()
 	w.must("token", "revoke", "ann")
+	away.reads("desktops", `no longer opens it\s+Reload this page to see what you have.\s+\w+: at south$`) // with no button
+	away.close()
 	b.giveCode(ann.code)
 	b.reads("sign-in-trouble", "does not open any desktop")
 	require.NoError(t, os.WriteFile(bob.file, []byte("\uFEFF"+strings.ReplaceAll(string(w.read(bob.file)), "\n", "\r\n")), 0o600))

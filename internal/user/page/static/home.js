@@ -30,11 +30,12 @@ export function showHome(own, left) {
 /** @param {HTMLElement} card @param {string} name @param {string[]} sites @param {AbortSignal} left */
 async function keepCurrent(card, name, sites, left) {
   /** @param {import('./words').Condition} condition */
-  const tell = ({ tone, title, text, startable }) => {
+  const tell = ({ tone, title, text, startable, closed }) => {
     say('.status', title, card).dataset.tone = tone
     say('.detail', text, card)
     say('a', startable ? 'Start and open' : 'Open', card)
     find('.restart', card).hidden = tone === 'off'
+    find('.row', card).hidden = Boolean(closed)
   }
   let looks = 0, shown = 0
   /** @param {number} look @returns {boolean} whether a later one has been answered, as can happen around an order */
@@ -55,7 +56,7 @@ async function keepCurrent(card, name, sites, left) {
     if (overtaken(own)) return
     const failure = Failure.of(error)
     if (failure.code === 'kept_out') tell(keptOut)
-    else if (failure.shutOut) tell({ tone: 'off', title: 'Your sign-in no longer opens it', text: 'Reload this page to see what you have.' })
+    else if (failure.shutOut) tell({ tone: 'off', title: 'Your sign-in no longer opens it', text: 'Reload this page to see what you have.', closed: true })
     else tell({ tone: 'warn', title: 'Out of reach', text: 'Either your network or its site is down. This page keeps trying.' })
   })
   find('.restart', card).onclick = () => restart(name).then(look)

@@ -100,6 +100,9 @@ new ResizeObserver(() => {
   resizing = setTimeout(() => { if (viewer) viewer.resizeSession = true }, 300)
 }).observe(find('#screen'))
 
+// Another device may have given the screen its own size meanwhile.
+addEventListener('focus', () => { if (viewer) viewer.resizeSession = true })
+
 export const focus = () => viewer?.focus()
 export const sendAttention = () => viewer?.sendCtrlAltDel()
 

@@ -13,6 +13,8 @@ import { condition, ending, explain, keptOut, outOfReach, wakefulness, waking } 
 /** @type {Condition} */
 const connecting = { tone: 'busy', title: 'Connecting…', text: 'Looking for the site that is nearest to you.' }
 
+const typingLost = 'Your desktop has been out of reach for over five minutes, so what you typed meanwhile has not arrived.'
+
 const explainAfter = 3
 
 let newsTimer = 0
@@ -109,7 +111,7 @@ const diagnose = name => ask('GetDesktop', { name }).then(
 
 /** @param {string} name @param {Promise<unknown>} ended @param {AbortSignal} left */
 function listener(name, ended, left) {
-  let site = '', heading = '', distance = '', shown = false, late = false, over = false
+  let site = '', heading = '', distance = '', shown = false, late = false, forgotten = false, over = false
   /** @type {object | undefined} the latest word of it */
   let silence
 
@@ -128,6 +130,8 @@ function listener(name, ended, left) {
     switch (event.kind) {
       case 'screen':
         await screen.attach(event.port, announce)
+        if (forgotten) announce(typingLost)
+        forgotten = false
         shown = true
         break
       case 'session':
@@ -156,7 +160,8 @@ function listener(name, ended, left) {
         announce('Your desktop has restarted.')
         break
       case 'forgotten':
-        return announce('Your desktop was out of reach for over five minutes, so what you typed meanwhile has not arrived.')
+        forgotten = true
+        return notice({ ...outOfReach(), text: `${typingLost} This page keeps trying.` })
       case 'expiring':
         return say('#ending', ending(event.expires))
       case 'answering':

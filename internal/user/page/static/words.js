@@ -1,7 +1,7 @@
 // @ts-check
 // What the cluster says, put for someone who has never heard of nodes.
 
-/** @typedef {{tone: 'good' | 'busy' | 'warn' | 'off', title: string, text: string, startable?: boolean, runs?: boolean, asleep?: boolean}} Condition */
+/** @typedef {{tone: 'good' | 'busy' | 'warn' | 'off', title: string, text: string, startable?: boolean, runs?: boolean, asleep?: boolean, closed?: boolean}} Condition */
 
 /** @param {string} clause */
 export const sentence = clause => clause.charAt(0).toUpperCase() + clause.slice(1).replace(/[.\s]*$/, '.')
@@ -19,7 +19,7 @@ export function whySignedOut(failure) {
   if (failure.message.includes('malformed')) return 'That code is incomplete. Copy the whole of it, and try again.'
   if (failure.message.includes('clock')) return 'This device’s date or time is wrong. Put it right, and sign in again.'
   const fate = failure.message.includes('expired') ? 'has expired' : 'does not open any desktop now'
-  return `Your sign-in ${fate}. Ask your help desk for a new one.`
+  return `Your sign-in ${fate}. If you typed it, check it. Otherwise ask your help desk for a new one.`
 }
 
 /** @param {import('./client').Failure} failure of the search for a user's desktops */
@@ -63,7 +63,7 @@ export function condition({ state, site, poweredOff, trouble, failsOver, pin, mo
     const time = new Date(failsOver).toLocaleTimeString([], { timeStyle: 'short' })
     return { tone: 'warn', title: `Its computer at ${site} is not answering`, text: `Unless that is back by about ${time}, your desktop restarts on another, with the files that you had saved.` }
   }
-  if (trouble) return { tone: 'warn', title: `Not answering at ${site}`, text: `${sentence(trouble)} If this lasts, restart it or tell your help desk.` }
+  if (trouble) return { tone: 'warn', title: `Not answering at ${site}`, text: `If this lasts, restart it, or tell your help desk: “${trouble}”.` }
   return { tone: 'warn', title: `Paused at ${site}`, text: 'It should go on in a moment.' }
 }
 
