@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/driftdesk/driftdesk/internal/base/vfs"
+	"github.com/driftdesk/driftdesk/internal/control/copies"
 	"github.com/driftdesk/driftdesk/internal/control/inventory"
 	"github.com/driftdesk/driftdesk/internal/control/site"
 	"github.com/driftdesk/driftdesk/internal/net/config"
@@ -20,7 +21,7 @@ func Backup(ctx context.Context, cfg config.Node, w backup.Tape) error {
 	if _, err := os.Stat(site.LedgerPath(root)); err != nil {
 		return fmt.Errorf("%s is no node's data folder, or its volume is not mounted: %w", root, err)
 	}
-	return backup.Folder{Root: root, Log: site.LedgerPath(root), Omit: func(path string) bool { return omitted(cfg, path) }}.Archive(ctx, w)
+	return backup.Folder{Root: root, Log: site.LedgerPath(root), Label: copies.LabelFile, Omit: func(path string) bool { return omitted(cfg, path) }}.Archive(ctx, w)
 }
 
 // omitted reports whether a path in the data folder is no part of a backup.

@@ -57,7 +57,7 @@ func (s *Surveyor) surveyDesktops(status *apiv1.Site, silent silence, found *ala
 			found.Note(alarm.TokensEnding, "the tokens of these all end within a week, and their users' connections with them", d.Name)
 		}
 		if d.Halted != "" && d.InUse() {
-			found.Note(alarm.DesktopsHalted, "these are stopped since a restore may have put their disks back: see why with 'driftdesk desktop show', and go on from those disks with 'driftdesk desktop start'", d.Name)
+			found.Note(alarm.DesktopsHalted, "these are stopped since a restore may have put their disks back, or left a mixture: see why with 'driftdesk desktop show', and go on from those disks with 'driftdesk desktop start'", d.Name)
 		}
 		if d.Deletion.Reprieved() {
 			found.Note(alarm.DeletionsReprieved, "these deleted desktops do not expire, since the site's ledger may have lost an order that restored them "+

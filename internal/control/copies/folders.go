@@ -83,6 +83,7 @@ type Folders struct {
 	salvaged   map[string]cluster.Epoch   // folders, with the latest epoch for which they have taken what was set aside
 	found      bool                       // the daemon found a folder as it started
 	copied     []string                   // those of them that the last daemon did not write
+	rewritings map[string]*foundRewriting // that their labels had, until they are given others
 	restored   bool                       // and so it was with the data folder
 	announced  bool                       // by an operator
 	imprint    func(vfs.FS, string) error // what that needs next; nil until the daemon has joined
@@ -108,9 +109,13 @@ func Open(node *port.Node, p Port, cfg Config) (_ *Folders, err error) {
 	}
 	f.restored, f.announced = copied(cfg.FS, cfg.Dir), isSpoiled(cfg.FS, cfg.Dir)
 	folders, err := cfg.FS.List(f.desktopsDir())
-	f.found = len(folders) > 0
+	f.found, f.rewritings = len(folders) > 0, map[string]*foundRewriting{}
 	for _, folder := range folders {
-		if dir := path.Join(f.desktopsDir(), folder); copied(cfg.FS, dir) || !cfg.Intact && store.Backdated(cfg.FS, diskDir(dir)) {
+		dir := path.Join(f.desktopsDir(), folder)
+		if l, err := ReadLabel(cfg.FS, dir); err == nil && l.Rollback.Undo != 0 {
+			f.rewritings[folder] = &foundRewriting{Rewriting: l.Rollback}
+		}
+		if copied(cfg.FS, dir) || !cfg.Intact && store.Backdated(cfg.FS, diskDir(dir)) {
 			f.copied = append(f.copied, folder)
 		}
 	}

@@ -15,8 +15,8 @@ import (
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
-// labelFile, in a desktop's folder, holds its Label in JSON.
-const labelFile = "label"
+// LabelFile, in a desktop's folder, holds its Label in JSON.
+const LabelFile = "label"
 
 // A Label says what a desktop's folder holds, so that its disk can be read without a ledger.
 type Label struct {
@@ -35,6 +35,12 @@ type Rewriting struct {
 	From, Until cluster.Epoch // Until is zero while it is under way
 }
 
+// A foundRewriting is what a label said as the daemon started.
+type foundRewriting struct {
+	Rewriting
+	written store.Term // last, as the replica was opened
+}
+
 // Mixes reports whether a disk at the position may be partly rolled back.
 func (r Rewriting) Mixes(at store.Position) bool {
 	return r.Undo != 0 && at.Term.Epoch >= r.From && (r.Until == 0 || at.Term.Epoch < r.Until)
@@ -51,11 +57,30 @@ func rewritingOf(rec *ledger.Desktop, was Rewriting, at store.Position) Rewritin
 			was.Until = rec.Epoch
 		}
 		return was
-	case was.Undo == r.Undo || was.Until != 0 && was.Mixes(at): // it has yet to get past the one before
+	case was.Undo == r.Undo || was.Mixes(at): // it has yet to get past the one before
 		r.From = min(r.From, was.From)
 	}
 	return r
 }
+
+// rewriting returns what the replica's label is to say. A rollback that the ledger has forgotten stays on it until the replica is written again.
+func (h *Holding) rewriting() Rewriting {
+	rec, at, folder := h.record, h.replica.Stamp().Position, Folder(h.name, h.replicaID)
+	was := cmp.Or(h.label, new(Label)).Rollback
+	if found, ok := h.folders.rewritings[folder]; ok {
+		found.written, was = cmp.Or(found.written, at.Term), found.Rewriting
+		forgotten := was.Undo != rec.Rollback.Undo && !rec.RollingBack()
+		if forgotten && found.written == at.Term && was.Mixes(at) {
+			return was
+		} else if forgotten {
+			was = Rewriting{}
+		}
+	}
+	return rewritingOf(rec, was, at)
+}
+
+// HalfRolledBack reports whether the last write of the replica, which must be usable, may have been a rollback's.
+func (h *Holding) HalfRolledBack() bool { return h.rewriting().Mixes(h.replica.Stamp().Position) }
 
 // AwaitsLabel reports whether the replica must take no write yet, since its folder does not say that it is being rolled back.
 func (h *Holding) AwaitsLabel() bool {
@@ -69,13 +94,13 @@ func (h *Holding) labelled() bool {
 
 // ReadLabel reads the label of a desktop's folder.
 func ReadLabel(fs vfs.FS, dir string) (*Label, error) {
-	data, err := vfs.ReadFile(fs, path.Join(dir, labelFile))
+	data, err := vfs.ReadFile(fs, path.Join(dir, LabelFile))
 	if err != nil {
 		return nil, err
 	}
 	l := new(Label)
 	if err := json.Unmarshal(data, l); err != nil {
-		return nil, fmt.Errorf("%s: %w", path.Join(dir, labelFile), err)
+		return nil, fmt.Errorf("%s: %w", path.Join(dir, LabelFile), err)
 	}
 	return l, nil
 }
@@ -86,10 +111,10 @@ func (l Label) write(fs vfs.FS, dir string) error {
 	if err != nil {
 		return err
 	}
-	if old, _ := vfs.ReadFile(fs, path.Join(dir, labelFile)); bytes.Equal(old, data) {
+	if old, _ := vfs.ReadFile(fs, path.Join(dir, LabelFile)); bytes.Equal(old, data) {
 		return nil
 	}
-	return vfs.WriteFile(fs, path.Join(dir, labelFile), data)
+	return vfs.WriteFile(fs, path.Join(dir, LabelFile), data)
 }
 
 // labelOf returns the label that follows was, which may be nil. The record of a desktop that has left has no user,
@@ -108,11 +133,14 @@ func (h *Holding) syncLabel() {
 		return
 	}
 	l := labelOf(h.record, h.label)
-	l.Rollback = rewritingOf(h.record, cmp.Or(h.label, new(Label)).Rollback, h.replica.Stamp().Position)
+	l.Rollback = h.rewriting()
 	if reflect.DeepEqual(l, h.label) {
 		return
 	}
 	h.label = l
+	if found := h.folders.rewritings[Folder(h.name, h.replicaID)]; found != nil && found.Rewriting != l.Rollback {
+		delete(h.folders.rewritings, Folder(h.name, h.replicaID))
+	}
 	if h.folders.unlabelled = append(h.folders.unlabelled, *h.label); len(h.folders.unlabelled) == 1 {
 		h.folders.writeLabels()
 	}

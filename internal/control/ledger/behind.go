@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"math"
+	"strings"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -79,7 +80,7 @@ func (t *txn) weighCheckpoints(kept []Checkpointed) {
 func (t *txn) noteResumed(d *Desktop, from store.Position) {
 	switch {
 	case t.Version < Version5 || d.Resumed.Position != store.Position{}:
-	case d.Salvage || d.Leave.Epoch == d.Epoch:
+	case d.HasLeave():
 		if d.Later = (Checkpointed{}); d.Held { // nor does a checkpoint count that the review has yet to find
 			d.Resumed.Position = startOf(math.MaxInt64)
 		}
@@ -105,8 +106,11 @@ func (t *txn) compareDisk(old, d *Desktop) {
 	}
 }
 
-// halt stops a desktop until an operator starts it.
+// halt stops a desktop until an operator starts it. No other reason hides that its disk is a mixture.
 func (t *txn) halt(d *Desktop, why string) {
+	if t.Version >= Version7 && strings.HasPrefix(d.Halted, mixed) && !strings.HasPrefix(why, mixed) {
+		why = d.Halted
+	}
 	_ = t.power(d, false) // never refused
 	d.Halted, d.PoweredOff = why, false
 	t.note(Event{Action: "desktop.halted", Subject: d.Name, Detail: why})

@@ -212,6 +212,8 @@ type Assign struct {
 	Provisional bool `cbor:",omitempty"` // as in a Desktop
 
 	From store.Position `cbor:",omitzero"` // of Host's disk
+
+	Mixture Mixture `cbor:",omitempty"` // likewise
 }
 
 func (c Assign) apply(t *txn) error {
@@ -230,7 +232,7 @@ func (c Assign) apply(t *txn) error {
 		if t.noteResumption(d, c); c.Unsure {
 			t.rewind(d)
 		}
-		if d.Salvage || d.Leave.Epoch == d.Epoch {
+		if d.HasLeave() {
 			if d.Floor, d.Leave = (store.Position{}), (Leave{}); t.Guarded() {
 				d.Salvaged = d.Epoch
 			}
@@ -243,6 +245,7 @@ func (c Assign) apply(t *txn) error {
 		d.Host, d.Replicas[i], d.Term.Index, d.Salvage = c.Host, c.Host, t.Index, false
 		d.Shunned, d.Crowded = nil, !d.Stopped && !t.CanBoot(c.Host.Node, d)
 		d.skipIfThere(t.now)
+		t.noteMixture(d, c.Mixture)
 		return nil
 	})
 }

@@ -32,8 +32,9 @@ type commit struct {
 	written int64
 
 	// What is durable, before it and then after.
-	stamp store.Stamp
-	tree  *hashtree.Tree
+	stamp   store.Stamp
+	tree    *hashtree.Tree
+	filling bool
 
 	spilled []change    // by an earlier daemon
 	files   []spillFile // that hold them
@@ -135,6 +136,6 @@ func (c *commit) write(r *Replica, s *store.Store) error {
 			return err
 		}
 	}
-	c.tree, c.untidy = s.Tree(), s.Untidy()
+	c.tree, c.filling, c.untidy = s.Tree(), s.Filling(), s.Untidy()
 	return nil
 }

@@ -136,6 +136,7 @@ type Replica struct {
 	resting  bool  // between two tries at that, so no worker is replacing the store
 	damaged  bool
 	checking bool
+	filling  bool
 	resuming bool // what the store was opened with has yet to be synced, so the queue is not empty
 	closing  func()
 	spiller
@@ -200,6 +201,9 @@ func (r *Replica) Resuming() bool { return r.resuming }
 
 // Stamp returns what is durable, unless the replica is Resuming.
 func (r *Replica) Stamp() store.Stamp { return r.stamp }
+
+// Filling reports whether the replica has synced blocks since its position last moved, as in a copy that was cut short.
+func (r *Replica) Filling() bool { return r.filling }
 
 // Waiting returns how long the oldest change that is not yet durable has waited for the disk.
 func (r *Replica) Waiting() time.Duration {
@@ -348,7 +352,7 @@ func (r *Replica) committed(job *commit) {
 		r.cfg.Changed()
 		return
 	}
-	r.stamp, r.tree = job.stamp, job.tree
+	r.stamp, r.tree, r.filling = job.stamp, job.tree, job.filling
 	if r.resuming = job.lazy; job.first {
 		r.files = job.files
 		for _, f := range r.files {

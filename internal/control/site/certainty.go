@@ -140,13 +140,18 @@ func (e *task) emptied(m cluster.Member) bool {
 func (e *task) needsLeave() bool {
 	replicas := replicasRead(e.record)
 	lost := count(replicas, func(m cluster.Member) bool { return e.agent.ledger.LockedOut(m.Node) })
-	gone := count(replicas, func(m cluster.Member) bool { return e.agent.ledger.LockedOut(m.Node) || e.restored(m) || e.emptied(m) })
+	gone := e.gone()
 	restored := count(replicas, func(m cluster.Member) bool {
 		p, _ := e.returned(m)
 		return e.restored(m) && p != store.Position{}
 	})
 	left := slices.DeleteFunc(slices.Collect(maps.Keys(e.agent.ledger.Nodes)), e.agent.ledger.LockedOut)
 	return gone >= 2 && gone > lost && restored < min(ledger.Replication, len(left)) && e.written()
+}
+
+// gone counts the replicas that are known to have lost what they had synced.
+func (e *task) gone() int {
+	return count(replicasRead(e.record), func(m cluster.Member) bool { return e.agent.ledger.LockedOut(m.Node) || e.restored(m) || e.emptied(m) })
 }
 
 // written reports whether the ledger or any replica shows that the desktop has had a write.

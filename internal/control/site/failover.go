@@ -160,9 +160,10 @@ func (e *task) assign() {
 		}
 		return 0
 	}
-	best := slices.MaxFunc(answered, func(a, b cluster.Member) int {
+	rank := func(a, b cluster.Member) int {
 		return cmp.Or(f.positions[a].Compare(f.positions[b]), cmp.Compare(salvage(a), salvage(b)), cmp.Compare(room(a), room(b)))
-	})
+	}
+	newest, best := slices.MaxFunc(answered, rank), slices.MaxFunc(e.withoutMixtures(answered), rank)
 	quorum := handoff.Quorum(rec.Replicas, e.withLost(answered, rec.Replicas)) || e.assured(ledger.NodesOf(answered))
 	whole := quorum && f.positions[best].Compare(rec.Floor) >= 0 && !e.needsLeave()
 	if f.listeners = nil; whole {
@@ -175,13 +176,13 @@ func (e *task) assign() {
 	if await := (ledger.AwaitListeners{Name: e.name, Epoch: rec.Epoch, Nodes: f.listeners}); !slices.Equal(await.Nodes, rec.AwaitedListeners()) {
 		e.propose(await)
 	} else if whole && len(f.listeners) == 0 || e.agent.ledger.MaySalvage(rec, heard) {
-		if term := f.positions[best].Term; f.strays[best.Node] && term.Epoch >= rec.Epoch && rec.Attempt == nil { // lost entries have used this epoch
+		if term := f.positions[newest].Term; f.strays[newest.Node] && term.Epoch >= rec.Epoch && rec.Attempt == nil { // lost entries have used this epoch
 			e.propose(ledger.Outdated{Name: e.name, ID: rec.Spec.ID, Term: term})
 			return
 		}
-		unsure := len(heard) < len(rec.Replicas)-1 || f.positions[best].Compare(rec.Floor) < 0
+		unsure := len(heard) < len(rec.Replicas)-1 || f.positions[best].Compare(rec.Floor) < 0 || e.mixtureOf(best) != ledger.Unmixed
 		e.propose(ledger.Assign{Name: e.name, Epoch: rec.Epoch, Host: best, Unlistings: rec.Unlistings, Unsure: unsure, Certainty: e.certainty(),
-			Spoiled: slices.ContainsFunc(rec.Replicas, e.readSpoiled), Copied: e.copies() > 1, From: f.positions[best], Provisional: provisional})
+			Spoiled: slices.ContainsFunc(rec.Replicas, e.readSpoiled), Copied: e.copies() > 1, From: f.positions[best], Provisional: provisional, Mixture: e.mixtureOf(best)})
 	}
 }
 
@@ -200,11 +201,8 @@ func (f *failover) withoutStrays(rec *ledger.Desktop, answered []cluster.Member)
 // A term that had a write acknowledged is on two replicas. So if two are strays, or one may have been wiped or is restored, it is the ledger that is old.
 func (e *task) discountStray(answered []cluster.Member) {
 	rec, f := e.record, &e.failover
-	restored := func(m cluster.Member) bool {
-		return slices.ContainsFunc(rec.Replicas, func(listed cluster.Member) bool { return listed.Node == m.Node && e.restored(listed) })
-	}
 	sound := slices.DeleteFunc(slices.Clone(answered), func(m cluster.Member) bool {
-		return f.strays[m.Node] || restored(m) || f.positions[m] == store.Position{}
+		return f.strays[m.Node] || e.restored(e.asListed(m)) || f.positions[m] == store.Position{}
 	})
 	if len(sound) < ledger.Replication-1 || !slices.ContainsFunc(sound, func(m cluster.Member) bool { return f.positions[m].Compare(rec.Floor) >= 0 }) {
 		return

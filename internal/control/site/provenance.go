@@ -27,6 +27,8 @@ type Provenance struct {
 	Leased, Ran time.Time `cbor:",omitzero"`
 
 	Logbook logbook.Account `cbor:",omitzero"`
+
+	Mixture ledger.Mixture `cbor:",omitempty"`
 }
 
 // lastRan returns the date at which an earlier daemon last wrote to the disk, or zero. It blocks.
@@ -42,7 +44,7 @@ func (d *desktop) provenance() Provenance {
 	for _, m := range replicasRead(d.record) {
 		replicas = append(replicas, d.record.AsListed(m))
 	}
-	return Provenance{d.held.Copied(), d.agent.stopped, d.agent.ran, d.agent.logbook.Account(replicas)}
+	return Provenance{d.held.Copied(), d.agent.stopped, d.agent.ran, d.agent.logbook.Account(replicas), d.mixture()}
 }
 
 // filled reports whether each of this node's replicas of a resident has synced a position.

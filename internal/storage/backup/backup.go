@@ -34,9 +34,10 @@ const (
 
 // A Folder is what to archive. Its paths are clean, and begin with Root.
 type Folder struct {
-	Root string
-	Log  string                 // a log that is no store's
-	Omit func(path string) bool // with all that is beneath it
+	Root  string
+	Log   string                 // a log that is no store's
+	Label string                 // the name of files that say what is beside them, and are written ahead of that
+	Omit  func(path string) bool // with all that is beneath it
 }
 
 // An item is a folder, or a file's content as it was when it was opened.
@@ -126,7 +127,7 @@ func (it *item) erased() bool {
 	return err == nil && now.Size() == 0
 }
 
-// openAll opens all that is beneath a folder, in the order of the names, but for the index of an archive.
+// openAll opens all that is beneath a folder, in the order of the names, but for turn.
 func (f Folder) openAll(dir string) ([]item, error) {
 	for try := 1; ; try++ {
 		names, err := f.list(dir)
@@ -136,9 +137,7 @@ func (f Folder) openAll(dir string) ([]item, error) {
 		var items []item
 		newest := store.Newest(names)
 		order := slices.Clone(names)
-		if i := slices.Index(order, archive.IndexName); i >= 0 {
-			order[0], order[i] = order[i], order[0]
-		}
+		slices.SortStableFunc(order, func(a, b string) int { return f.turn(dir, a) - f.turn(dir, b) })
 		for i := 0; i < len(order) && err == nil; i++ {
 			path := filepath.Join(dir, order[i])
 			items, err = f.open(items, path, path == f.Log || order[i] == newest)
@@ -153,6 +152,17 @@ func (f Folder) openAll(dir string) ([]item, error) {
 			return nil, fmt.Errorf("%s changed each of the %d times that it was read", dir, maxTries)
 		}
 	}
+}
+
+// turn is negative for what must be no newer than the files beside it, since it counts on them, and positive for what must be no older.
+func (f Folder) turn(dir, name string) int {
+	switch {
+	case name == archive.IndexName || filepath.Join(dir, name) == f.Log:
+		return -1
+	case name == f.Label:
+		return 1
+	}
+	return 0
 }
 
 func (f Folder) list(dir string) ([]string, error) {

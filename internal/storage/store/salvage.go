@@ -42,7 +42,7 @@ func Salvage(fs vfs.FS, dir string, pages int) (_ *Store, whole bool, _ error) {
 				whole = false
 			}
 			if err == nil && s.check(h, h.needs) == nil {
-				s.filling = s.fills(h, r.Body, r.End)
+				s.filling.Store(s.fills(h, r.Body, r.End))
 				s.apply(seg, h, r.End)
 			}
 		})
@@ -52,7 +52,7 @@ func Salvage(fs vfs.FS, dir string, pages int) (_ *Store, whole bool, _ error) {
 		s.adopt(seg)
 		s.segments, next, whole = append(s.segments, seg), name.last+1, whole && sound
 	}
-	return s, whole && !s.filling && s.checkBases() == nil, nil
+	return s, whole && !s.Filling() && s.checkBases() == nil, nil
 }
 
 // Take durably adds the pages that only the other store has, but for those that have rotted. The stamp stays as it is.

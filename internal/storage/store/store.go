@@ -39,7 +39,7 @@ type Store struct {
 
 	writing sync.Mutex    // held to change the newest segment
 	touched []page.Number // by its records
-	filling bool
+	filling atomic.Bool
 	refusal error // from Tidy or Close; the newest segment remembers its own failures
 
 	// Readers share files from before they consult the index until they have their
@@ -116,7 +116,7 @@ func (s *Store) newest() *segment { return s.segments[len(s.segments)-1] }
 
 // applyNewest shows readers a record of the newest segment, whose body lies between the offsets.
 func (s *Store) applyNewest(newest *segment, h head, body, end int64) {
-	s.filling = s.fills(h, body, end)
+	s.filling.Store(s.fills(h, body, end))
 	for _, e := range h.entries {
 		s.touched = append(s.touched, e.number)
 	}
