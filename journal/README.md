@@ -139,6 +139,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 | Entry | Subject |
 |---|---|
 | [setting-aside](setting-aside.md) | Deleting only on a positive record |
+| [mixtures](mixtures.md) | Replicas that a backup caught in the middle of a move, a rollback or a repair |
 | [marks](marks.md) | Noticing a copy that has gone back |
 | [reviewing-old-ledgers](reviewing-old-ledgers.md) | How a ledger that may be old compares itself with other sites |
 | [forked-ledgers](forked-ledgers.md) | Why a forced ledger never replaces a later one |
@@ -484,6 +485,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [discard-erases-absent-nodes-disk](bugs/discard-erases-absent-nodes-disk.md) | A discard erased the latest disk on a node that was off |
 | [discard-erases-set-aside-disks](bugs/discard-erases-set-aside-disks.md) | Discarding an old standby erased the latest disk |
 | [discard-needs-no-plan](bugs/discard-needs-no-plan.md) | `--discard --yes` erased a desktop's only snapshots with no plan read |
+| [disk-serve-outlives-restore-again](bugs/disk-serve-outlives-restore-again.md) | A `disk serve` that had only read went on over a restored disk |
 | [disk-serve-outlives-restore](bugs/disk-serve-outlives-restore.md) | An open `disk serve` went on over a disk that a restore had put back |
 | [disk-serve-outlives-second-recovery](bugs/disk-serve-outlives-second-recovery.md) | `disk serve` outlived `desktop recover` after an earlier `site recover` |
 | [disk-serve-outlives-site-recover](bugs/disk-serve-outlives-site-recover.md) | `disk serve` went on with an older disk after `site recover` |
@@ -652,6 +654,8 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [private-flag-erases-shared-image](bugs/private-flag-erases-shared-image.md) | One field of `CreateDesktop` had a shared image erased with the desktop |
 | [refused-snapshot-delete-deletes](bugs/refused-snapshot-delete-deletes.md) | On a full disk, `snapshot delete` was refused and deleted all the same |
 | [regrown-rollback-loses-tpm](bugs/regrown-rollback-loses-tpm.md) | A rollback after a recovery lost the TPM and the variables |
+| [restore-boots-half-arrived](bugs/restore-boots-half-arrived.md) | A restored site booted a half-copied standby |
+| [restore-boots-half-rollback](bugs/restore-boots-half-rollback.md) | A restored site booted a half rolled-back disk |
 | [retaken-snapshot-has-two-disks](bugs/retaken-snapshot-has-two-disks.md) | One named snapshot came to be two disks |
 | [secure-boot-shown-but-off](bugs/secure-boot-shown-but-off.md) | A desktop was shown with Secure Boot, and had none |
 | [sending-counts-as-answering](bugs/sending-counts-as-answering.md) | A user who was kept out of a virtual machine was never told |

@@ -7049,7 +7049,7 @@ components:
         bookmark:
           type: string
           title: bookmark
-          description: Names the caller's latest acknowledged write, if there is a new one.
+          description: Names the latest acknowledged write as of the caller's last read or write.
       title: OpenDiskResponse
       additionalProperties: false
     driftdesk.v1.Outlook:

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -121,7 +120,7 @@ func (s *server) attach(ctx context.Context, q *apiv1.OpenDiskRequest, conn tunn
 		return fault.Invalid("%v", err)
 	}
 	_, seen, _ := revision.SeenDesktop(q)
-	if v.Discontinued(seen) || v.DoubtedSince(seen, time.Now()) || v.Presence == ledger.Resident && v.Lacks(written) { // its client may have cached writes that a recovery has undone
+	if v.Discontinued(seen) || v.Presence == ledger.Resident && v.Lacks(written) { // its client may have cached blocks that a recovery has undone
 		return fmt.Errorf("desktop %s %w: it has been restored, recovered or rolled back since its disk was opened", name, ledger.ErrOvertaken)
 	}
 	if q.GetAgain() && v.SleptUnasked(seen) { // as while its client was cut off

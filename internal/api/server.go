@@ -128,7 +128,7 @@ type Config struct {
 
 	// AttachDisk serves NBD on conn until it ends. It is called only on the desktop's host.
 	// The caller dials again after any error but a *connect.Error that refuses it.
-	AttachDisk func(ctx context.Context, desktop string, seen *ledger.Seen, conn net.Conn, wrote func(ledger.Bookmark)) error
+	AttachDisk func(ctx context.Context, desktop string, seen *ledger.Seen, conn net.Conn, saw func(ledger.Bookmark)) error
 }
 
 // Serve answers calls until ctx ends, which is no error. It closes the listener, and returns once every call has.

@@ -22,6 +22,6 @@ Ending it at every power cut would break the promise that requests wait through 
 The client shows it when it reconnects, and is refused if the disk's lineage has left that branch before that position. No clock is involved.
 
 **Cost.** About 30 bytes with each answer to an outside client's write, and two stores to memory for any write. A client or a relaying node of 044f7a6 carries no bookmark.
-A client that has only read has none, and goes on.
+A client that had only read had none, until [the bug came back](disk-serve-outlives-restore-again.md).
 
 **Test.** `TestABookmarkShowsARestoreInPlaceAndOutlivesOtherFaults` in the simulation, and `TestAnOpenDiskOutlivesAPowerCutAndEndsAtARestoreInPlace` on real nodes.

@@ -13249,7 +13249,7 @@ func (x *OpenDiskRequest) GetSeen() string {
 type OpenDiskResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
-	// Names the caller's latest acknowledged write, if there is a new one.
+	// Names the latest acknowledged write as of the caller's last read or write.
 	Bookmark      string `protobuf:"bytes,2,opt,name=bookmark,proto3" json:"bookmark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

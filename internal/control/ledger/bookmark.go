@@ -7,7 +7,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
-// A Bookmark is the place of an acknowledged write in its disk's lineage. An outside client keeps its latest,
+// A Bookmark is the place of an acknowledged write in its disk's lineage. An outside client keeps the latest that it has made or read past,
 // since it may be all that remembers the write once a whole site has been put back. The zero Bookmark names none.
 type Bookmark struct {
 	Branch lineage.ID

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"errors"
-	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 )
@@ -34,11 +33,6 @@ func (t *txn) noteCertainty(d *Desktop, c Certainty) {
 		d.Doubted = t.now
 		t.note(Event{Action: "disk.doubted", Subject: d.Name, Detail: "two of its replicas were damaged, lost, restored or restarted at once, so it may lack acknowledged writes"})
 	}
-}
-
-// DoubtedSince reports whether the desktop has booted from a disk that may lack writes since it was seen. A date that has yet to come counts for nothing.
-func (d *Desktop) DoubtedSince(seen *Seen, now time.Time) bool {
-	return seen != nil && !seen.At.IsZero() && d.Doubted.After(seen.At) && d.Doubted.Before(now.Add(dateSlack))
 }
 
 // AwaitListeners tells operators that the failover of Epoch lacks only the word of some nodes on its replicas' disks (D11).

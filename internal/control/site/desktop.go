@@ -184,7 +184,7 @@ func (d *desktop) syncWriter() {
 		}
 		d.held.Replica().Lead(replica.Role{Term: term, Branch: d.agent.ledger.BranchOf(term), Standby: standby, List: d.held.List}, func(err error) {
 			if err == nil {
-				d.opened = term
+				d.opened, d.disk.acknowledged = term, store.Position{Term: term, Seq: 1}
 				d.reconcile()
 			}
 		})

@@ -14,7 +14,7 @@ type diskQueue struct {
 	held    []diskRequest // until the desktop has a writer and a lease, and no cutover blocks them
 	stalled clock.Time    // the end of the last wait that was recorded
 
-	acknowledged ledger.Bookmark
+	acknowledged store.Position
 }
 
 type diskRequest struct {
@@ -35,7 +35,7 @@ func (a *Agent) Write(name string, epoch cluster.Epoch, blocks []store.Block, mo
 		d, at := a.desktops[name], w.Next()
 		w.Write(blocks, more, func(err error) {
 			if err == nil {
-				d.disk.acknowledged = ledger.Bookmark{Branch: d.record.Lineage.Tip(), At: at}
+				d.disk.acknowledged = at
 			}
 			if err == nil && start >= d.disk.stalled && a.now().Sub(start) > handoff.MaxFreeze {
 				if d.disk.stalled = a.now(); d.unleased() { // which the next renewal ends
@@ -55,10 +55,10 @@ func (a *Agent) Write(name string, epoch cluster.Epoch, blocks []store.Block, mo
 	})
 }
 
-// Acknowledged returns the last write to a desktop's disk that this daemon has had acknowledged.
+// Acknowledged returns the last record that the writer of a desktop's disk has had acknowledged, which covers all that can be read. It is zero before the first.
 func (a *Agent) Acknowledged(name string) ledger.Bookmark {
-	if d := a.desktops[name]; d != nil {
-		return d.disk.acknowledged
+	if d := a.desktops[name]; d != nil && d.writer() != nil && d.writer().Term() == d.disk.acknowledged.Term {
+		return ledger.Bookmark{Branch: d.record.Lineage.Tip(), At: d.disk.acknowledged}
 	}
 	return ledger.Bookmark{}
 }

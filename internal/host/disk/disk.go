@@ -73,8 +73,8 @@ type User struct {
 	// Retries is true for a guest that makes a failed write again. QEMU would report it, and puts slow ones off by itself.
 	Retries bool
 
-	// Wrote, if set, is called on the loop before a write is answered.
-	Wrote func(ledger.Bookmark)
+	// Saw, if set, is called on the loop before a read or a write is answered.
+	Saw func(ledger.Bookmark)
 }
 
 // Open returns the disk of a desktop that this node runs or is about to.
@@ -258,8 +258,8 @@ func (d *Disk) commit(count, size int, part func(from, to int) []store.Block) (e
 		d.site.Do(func() {
 			unsent--
 			d.site.Agent.Write(d.name, epoch, blocks, unsent > 0, func(err error) {
-				if err == nil && d.user.Wrote != nil {
-					d.user.Wrote(d.site.Agent.Acknowledged(d.name))
+				if err == nil {
+					d.bookmark()
 				}
 				answers <- err
 			})
@@ -283,8 +283,25 @@ func (d *Disk) replica(ctx context.Context) (*replica.Replica, error) {
 
 func (d *Disk) readable(ctx context.Context, retiring bool) (*replica.Replica, error) {
 	epoch := d.user.Epoch()
-	r, err := loop.Await(ctx, d.site.Real, func(done func(*replica.Replica, error)) { d.site.Agent.Readable(d.name, epoch, retiring, done) })
+	r, err := loop.Await(ctx, d.site.Real, func(done func(*replica.Replica, error)) {
+		d.site.Agent.Readable(d.name, epoch, retiring, func(r *replica.Replica, err error) {
+			if err == nil {
+				d.bookmark()
+			}
+			done(r, err)
+		})
+	})
 	return r, disconnect(err)
+}
+
+// bookmark is called on the loop.
+func (d *Disk) bookmark() {
+	if d.user.Saw == nil {
+		return
+	}
+	if b := d.site.Agent.Acknowledged(d.name); b.Branch != 0 {
+		d.user.Saw(b)
+	}
 }
 
 func (d *Disk) readOwn(ctx context.Context, r *replica.Replica, first page.Number, buf []byte) error {

@@ -78,8 +78,8 @@ func (d *Disks) openForGuest(ctx context.Context, id string) (string, *disk.Disk
 
 // Attach serves the disk of a desktop that this node hosts to an outside client, until the desktop's epoch ends.
 // Starting a desktop ends its epoch, so the client never shares the disk with a guest. Nor does it follow one: seen is the
-// desktop as it was when the client first opened the disk, or nil. wrote is as in disk.User.
-func (d *Disks) Attach(ctx context.Context, name string, seen *ledger.Seen, conn net.Conn, wrote func(ledger.Bookmark)) error {
+// desktop as it was when the client first opened the disk, or nil. saw is as in disk.User.
+func (d *Disks) Attach(ctx context.Context, name string, seen *ledger.Seen, conn net.Conn, saw func(ledger.Bookmark)) error {
 	var epoch cluster.Epoch
 	var record *ledger.Desktop
 	d.site.Do(func() { epoch, record = d.site.Agent.Hosting(name).Epoch, d.site.Agent.State().Desktop(name) })
@@ -105,7 +105,7 @@ func (d *Disks) Attach(ctx context.Context, name string, seen *ledger.Seen, conn
 		})
 	})
 	err := d.serve(ctx, conn, func(ctx context.Context, _ string) (string, *disk.Disk, error) {
-		device, err := disk.Open(ctx, d.site, d.depot, record, disk.User{Epoch: func() cluster.Epoch { return epoch }, Wrote: wrote})
+		device, err := disk.Open(ctx, d.site, d.depot, record, disk.User{Epoch: func() cluster.Epoch { return epoch }, Saw: saw})
 		return "/" + name, device, err
 	})
 	end()

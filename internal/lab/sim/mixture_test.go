@@ -56,6 +56,8 @@ func TestARestoredSiteBootsNoStandbyFromBeforeTheCutover(t *testing.T) {
 // halfRolledBack returns backups from before a rollback, from before its first write, from when the replicas have that, and from after its end.
 func (s stage) halfRolledBack(first *knownSnapshot) (before, saving, during, after map[*node]*memfs.FS) {
 	root, before := s.rootAt(s.node("a/1")), s.backups()
+	acks := lose[replica.Appended](s, func(packet) bool { return s.d.record.Rollback.Stage == ledger.Rewriting })
+	s.stormy = true
 	s.d.rollBack(first)
 	s.until("it has begun", soon, func() bool { return s.d.record.RollingBack() && s.d.record.Started })
 	saving = s.backups()
@@ -63,6 +65,7 @@ func (s stage) halfRolledBack(first *knownSnapshot) (before, saving, during, aft
 		return !slices.ContainsFunc(s.site("a"), func(n *node) bool { return s.rootAt(n) == root || !n.daemon.agent.Replica(s.d.name).Idle() })
 	})
 	during = s.backups()
+	acks.stop()
 	s.hasRolledBack()
 	return before, saving, during, s.backups()
 }

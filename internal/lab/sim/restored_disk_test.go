@@ -12,14 +12,26 @@ import (
 
 func TestARestoreEndsAnOpenDiskAndAPowerCutDoesNot(t *testing.T) {
 	play(t, func(s stage) {
-		opened := &ledger.Seen{At: wall(s.now)}
+		read := func() ledger.Bookmark { // by a client that has only just come, to a host that has written nothing
+			s.d.idle = true
+			s.run(time.Second)
+			host := s.node(s.d.record.Host.Node)
+			s.restartDaemons(host)
+			s.run(soon)
+			s.d.idle = false
+			b := host.daemon.agent.Acknowledged(s.d.name)
+			require.NotZero(s, b.Branch)
+			return b
+		}
+		opened := read()
 		s.reboots(func(*node) {})
-		require.False(s, s.d.record.DoubtedSince(opened, wall(s.now)))
+		require.False(s, s.d.record.Lacks(opened))
 
 		backups, disk := s.backups(), s.d.disk.clone()
 		s.keepsWriting(time.Second)
+		opened = read()
 		s.reboots(func(n *node) { n.fs, s.d.disk = backups[n], disk })
-		require.True(s, s.d.record.DoubtedSince(opened, wall(s.now)))
+		require.True(s, s.d.record.Lacks(opened))
 	})
 }
 

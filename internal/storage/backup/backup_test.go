@@ -181,3 +181,30 @@ func TestABackupHasTheWholeMapOfASnapshotThatIsTakenMeanwhile(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEqual(t, "new half", string(index)+" "+string(saved))
 }
+
+// Whatever the names' order, the ledger counts on no later write, and a label speaks of every one.
+func TestABackupHasALogFromBeforeItsStoresAndLabelsFromAfter(t *testing.T) {
+	root := t.TempDir()
+	write := func(content string) {
+		for _, name := range []string{"a-label", "z-log"} {
+			require.NoError(t, vfs.WriteFile(vfs.OS, filepath.Join(root, name), []byte(content)))
+		}
+	}
+	write("old")
+	require.NoError(t, os.MkdirAll(filepath.Join(root, "disk", "here"), 0o700))
+	change := sync.OnceFunc(func() { write("new") })
+	var tape slowTape
+	require.NoError(t, Folder{Root: root, Log: filepath.Join(root, "z-log"), Label: "a-label", Omit: func(path string) bool {
+		if filepath.Base(path) == "here" {
+			change()
+		}
+		return false
+	}}.Archive(t.Context(), &tape))
+	out := t.TempDir()
+	require.NoError(t, Unpack(t.Context(), &tape.content, out))
+	for name, want := range map[string]string{"a-label": "new", "z-log": "old"} {
+		saved, err := os.ReadFile(filepath.Join(out, name))
+		require.NoError(t, err)
+		require.Equal(t, want, string(saved), name)
+	}
+}
