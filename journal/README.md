@@ -643,6 +643,8 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [key-repeats-at-a-move](bugs/key-repeats-at-a-move.md) | A key was doubled at a move |
 | [killed-restore-outlives-erasure](bugs/killed-restore-outlives-erasure.md) | A killed `node restore` left disks that no erasure reached |
 | [lost-ledger-leaves-snapshots](bugs/lost-ledger-leaves-snapshots.md) | A lost ledger left snapshots that no command listed or erased |
+| [lost-ledger-skips-upgrade](bugs/lost-ledger-skips-upgrade.md) | A ledger that was begun again took every node for upgraded |
+| [lost-only-witness-holds-recovery](bugs/lost-only-witness-holds-recovery.md) | A lost site stayed another's only witness for ever |
 | [named-snapshots-fill-disk](bugs/named-snapshots-fill-disk.md) | Named snapshots could fill a disk |
 | [new-microsoft-key-not-trusted](bugs/new-microsoft-key-not-trusted.md) | A loader with Microsoft's present signature got no Secure Boot |
 | [next-swtpm-stops-uefi](bugs/next-swtpm-stops-uefi.md) | No UEFI desktop started with swtpm's next release |

@@ -104,12 +104,16 @@ const third = "third.pml"
 
 func TestOneOfThreeSitesMayBeTheOnlyWitness(t *testing.T) { holds(t, third, "") }
 
+func TestAnOnlyWitnessMayBeLost(t *testing.T) { holds(t, third, "LOSE=1") }
+
 func TestEachRuleOfAnOnlyWitnessIsNeeded(t *testing.T) {
 	eachRuleIsNeeded(t, third, []counterexample{
 		{"any other site's answer ends the hold", "", "8"},
 		{"a site goes on without its witness as soon as the third is back", "", "8"},
 		{"a serial from before the third was back hands over", "", "8"},
 		{"a witness that is handing over ends the hold", "", "8"},
+		{"a lost witness is done without before it is fenced", "LOSE=1", "8"},
+		{"a fenced witness answers a backup that nobody has announced", "LOSE=1", "8"},
 	})
 }
 

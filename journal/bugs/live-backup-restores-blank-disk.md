@@ -19,3 +19,9 @@
 **Test.** `TestABackupOfAStoreInUseHasWhatWasWrittenBeforeIt` and its neighbours in `internal/storage/backup`, `TestACopyThatLacksAnyOfItsSegmentsIsDamaged`, `TestASalvageBootsFromWhatADamagedCopyHolds` in the simulation, and `TestASiteIsRestoredFromBackupsOfItsRunningNodes`.
 
 A salvage also prefers, among empty replicas, the node that has a damaged copy. Without that, `TestADamagedLastCopyOutlastsASalvage` booted the bare image unless the copy was the host's.
+
+## What is still open
+
+A salvage reads only the host's damaged copies, so a block that is left only on another node is lost to the desktop. `TestASalvageTakesEachBlockFromAnyDamagedCopyThatHasIt` shows that. The other copies stay aside, as does another site's checkpoint, for `node export`.
+
+No merge has been built. It needs a way to send a damaged copy's blocks between nodes, and the age of each block, which compaction drops. It would do little for rsync's copies, since replicas compact in step and so lack the same segments.

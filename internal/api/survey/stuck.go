@@ -74,7 +74,7 @@ func beforeDisowning(state *ledger.State) string {
 
 func orphanAwaits(state *ledger.State, d *ledger.Desktop) string {
 	if d.Recovery != nil {
-		return fmt.Sprintf("lost desktops are %s as soon as site %s agrees, which takes an answer from every site", prose.Either(d.Recovery.Discard, "discarded", "recovered"), state.Registrar(d.Name))
+		return fmt.Sprintf("lost desktops are %s as soon as site %s agrees, which takes an answer from every site, and that of its witnesses", prose.Either(d.Recovery.Discard, "discarded", "recovered"), state.Registrar(d.Name))
 	}
 	return "desktops were lost with their site, and their standbys here wait for 'driftdesk desktop recover'"
 }

@@ -129,6 +129,10 @@ func (d *Directory) ErrIfUnwitnessed() error {
 		return nil
 	}
 	jury, needed := l.jury()
+	if lost := state.UnfencedWitnesses(); needed > len(jury) {
+		return fmt.Errorf("site %s has too few witnesses without %s, and so waits until those lost sites' leases have run out, or 'driftdesk site declare-lost --switched-off' has named them",
+			state.Site, prose.Enumerate(lost))
+	}
 	slices.Sort(jury)
 	return fmt.Errorf("site %s waits for %d of its witnesses to answer, which are %s", state.Site, needed, prose.Enumerate(jury))
 }

@@ -106,8 +106,8 @@ func (s *State) Reprieves() (commands []Trash) {
 // Restart changes a state that no ledger is following. No epoch is used again afterwards.
 func (s *State) Restart(r Restart, now time.Time) {
 	t := &txn{State: s, now: now}
-	if len(s.Nodes) == 0 { // every ledger has been lost, and only nodes of this release wait for an operator then
-		s.Version = s.speaks
+	if len(s.Nodes) == 0 { // every ledger has been lost, and with them the word that all nodes have been upgraded
+		s.Version = min(s.speaks, OldestServed)
 	}
 	if s.Guarded() {
 		t.suspect()

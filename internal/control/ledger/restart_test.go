@@ -35,3 +35,9 @@ func TestRestartUsesNoEpochTwice(t *testing.T) {
 	require.Equal(t, Away, s.Desktop("left").Presence)
 	require.Equal(t, Sighting{Name: "left", Site: "b", Epoch: 8}, s.Desktop("left").Sighting())
 }
+
+func TestALedgerThatIsBegunAgainAssumesNoNodeToBeUpgraded(t *testing.T) {
+	state := NewState("a")
+	state.Restart(Restart{}, time.Unix(1, 0))
+	require.Equal(t, OldestServed, state.Version)
+}

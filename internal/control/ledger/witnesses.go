@@ -85,7 +85,15 @@ func (s *State) Jury(agreed bool) (sites []cluster.Site, needed int) {
 	if agreed && len(sites) > spared(witnesses) {
 		void = len(witnesses) - len(sites)
 	}
-	return sites, max(spared(witnesses)+1-void, 0)
+	if needed = max(spared(witnesses)+1-void, 0); needed > len(sites) && len(s.UnfencedWitnesses()) == 0 { // or no serial would ever be confirmed again
+		needed = len(sites)
+	}
+	return sites, needed
+}
+
+// UnfencedWitnesses returns those that have been declared lost, and may still be on and hold a lease.
+func (s *State) UnfencedWitnesses() []cluster.Site {
+	return slices.DeleteFunc(s.Contenders(), func(site cluster.Site) bool { return !slices.Contains(s.Witnessing.Witnesses, site) })
 }
 
 // appoint follows a change of the directory's sites or the ledger's version. The old witnesses hand over by confirming a serial.

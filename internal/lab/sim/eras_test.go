@@ -202,3 +202,21 @@ func TestAnOnlyWitnessVouchesForNoBackupThatADesktopHasLeft(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOnlyWitnessThatIsLostHoldsMovesOnlyUntilItIsFenced(t *testing.T) {
+	cfg := amongThree
+	cfg.siteLease = 4 * shortSiteLease
+	playOn(t, cfg, *plays, func(s stage) {
+		s.stormy = true
+		heal := s.isolate("c")
+		s.reliesOn("b")
+		s.maroon("b")
+		heal()
+		s.asks("c")
+		s.declares([]cluster.Site{"a", "c"}, "b")
+		require.ErrorContains(s, s.leader("a").daemon.agent.Directory().ErrIfUnwitnessed(), "too few witnesses without b")
+		s.runsOn("a", 0)
+		s.runsOn("c", 4*shortSiteLease)
+		require.False(s, s.state("a").LostMayRun())
+	})
+}

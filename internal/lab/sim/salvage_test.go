@@ -24,3 +24,23 @@ func TestASalvageBootsFromWhatADamagedCopyHolds(t *testing.T) {
 		}
 	})
 }
+
+func TestASalvageTakesEachBlockFromAnyDamagedCopyThatHasIt(t *testing.T) {
+	showsOn(t, amongThree, "live-backup-restores-blank-disk", "and not the acknowledged", func(s stage, differently bool) {
+		s.keepsWriting(soon)
+		s.d.idle, s.doubtful = true, true
+		s.run(soon)
+		block := 0
+		s.powerCut("a", func(n *node) {
+			for differently && !n.rot(s.d, block) {
+				block++
+			}
+			block++
+			name, _ := n.segment(s.d)
+			s.must(n.fs.Flip(name, 13))
+		})
+		s.staysStopped(2 * soon)
+		s.command("a", ledger.Salvage{})
+		s.rest()
+	})
+}
