@@ -17,12 +17,14 @@ A site's backups are each from another moment, so neither holds of them. Testers
 
 Each replica says what its own folder shows, and the failover judges that (D12). It reuses the halt of N8 and the branch from nothing of R8.
 
-A mixture counts only once two replicas are spoilt, under an operator's leave, or if the ledger has lost the rollback. Passing over a replica under repair at any other time could lose a write: it may be the only sound one that has it.
+A mixture counts only once two replicas are spoilt, under an operator's leave with no two sound ones, or if the ledger has lost the rollback. Passing over a replica under repair at any other time could lose a write: it may be the only sound one that has it.
 A lone whole replica that is no backup is not preferred, since it may lag by days, while the rollback's undo has the latest disk.
 
 ## What went wrong on the way
 
 A rollback was first taken for forgotten if the replica's term was a stray (D10). A term that was given out just after the backup can have an index below the restored ledger's next branch, and passes for an ancestor. Three of four seeds showed that. The label now stays for as long as the replica's term does.
+
+Any leave was first enough for a mixture to count. `TestRecoveriesAtRandomAfterAPowerCutLoseNothing` then had a desktop halted whose two sealed replicas had not logged OPEN. The newer of two sound replicas is always whole.
 
 ## Limits
 

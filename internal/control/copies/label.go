@@ -15,7 +15,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/storage/store"
 )
 
-// LabelFile, in a desktop's folder, holds its Label in JSON.
+// LabelFile holds the Label of a desktop's folder, in JSON.
 const LabelFile = "label"
 
 // A Label says what a desktop's folder holds, so that its disk can be read without a ledger.

@@ -38,10 +38,16 @@ func (e *task) mixtureOf(m cluster.Member) ledger.Mixture {
 		return ledger.Unmixed
 	case mixture == ledger.HalfRolledBack && (saving || f.strays[m.Node] || at.Term.Epoch >= rec.Epoch): // the ledger has lost the entry that let it write
 		return mixture
-	case e.gone() >= 2 || rec.HasLeave():
+	case e.gone() >= 2 || rec.HasLeave() && count(rec.Replicas, e.readSound) < ledger.Replication-1:
 		return mixture
 	}
 	return ledger.Unmixed
+}
+
+// readSound reports whether a replica has been read, and shows no sign of having gone back.
+func (e *task) readSound(m cluster.Member) bool {
+	_, read := e.failover.positions[e.agent.ledger.Member(m.Node)]
+	return read && !e.readSpoiled(m)
 }
 
 // withoutMixtures drops those, if another replica is a backup or two are left. One alone may lag by any time, which is for an operator to accept.
