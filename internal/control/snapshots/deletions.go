@@ -35,6 +35,9 @@ type Tally struct {
 	Sum   uint64
 }
 
+// String keeps an address out of the trace of a message that points to one.
+func (t Tally) String() string { return fmt.Sprintf("%d/%x", t.Count, t.Sum) }
+
 func (t Tally) with(id ID) Tally {
 	return Tally{t.Count + 1, t.Sum + xxhash.Sum64(binary.LittleEndian.AppendUint64(nil, uint64(id)))}
 }
