@@ -12,4 +12,6 @@
 
 **Cost.** About 45 bytes in each message of the logbook, after a reboot. If a restored site has booted a desktop, and two of the newer disks are then put back with their ledger, it waits for `site recover`, since the writes in between are lost.
 
-**Test.** `TestADiskWhoseSubstituteTookWritesCountsAsRestored`, with an empty disk and with an older copy.
+**A daemon that crashed** in the second between being listed and its next entry forgot whom it had replaced, since the ledger no longer said. A reading of release 6 suspected that, and a script then lost a write on every seed. The logbook's file now keeps those incarnations until an entry has them, which costs some 30 bytes for each desktop meanwhile.
+
+**Test.** `TestADiskWhoseSubstituteTookWritesCountsAsRestored`, with an empty disk, an older copy, and such a crash.

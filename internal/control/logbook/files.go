@@ -20,14 +20,16 @@ import (
 type leaf struct {
 	Turn    uint64
 	Entries Entries
+	Formers formers `cbor:",omitempty"`
 }
 
 type files struct {
-	fs     vfs.FS
-	dir    string
-	turn   uint64  // of the last leaf that was read, or written whole
-	synced bool    // that one is durable, which a daemon that was killed may not have seen to
-	named  [2]bool // each file's name is known to be durable
+	fs      vfs.FS
+	dir     string
+	formers formers // as they were read, or are to be written next
+	turn    uint64  // of the last leaf that was read, or written whole
+	synced  bool    // that one is durable, which a daemon that was killed may not have seen to
+	named   [2]bool // each file's name is known to be durable
 }
 
 func (f *files) path(turn uint64) string { return path.Join(f.dir, fmt.Sprint("logbook-", turn%2)) }
@@ -42,7 +44,7 @@ func openFiles(fs vfs.FS, dir string) (*files, Entries) {
 			last = l
 		}
 	}
-	f.turn = last.Turn
+	f.turn, f.formers = last.Turn, last.Formers
 	return f, last.Entries
 }
 
@@ -69,7 +71,7 @@ func (f *files) write(entries Entries) error {
 	if err := f.syncLast(); err != nil {
 		return err
 	}
-	next := leaf{f.turn + 1, entries}
+	next := leaf{f.turn + 1, entries, f.formers}
 	file, err := f.fs.Open(f.path(next.Turn))
 	if err != nil {
 		f.named[next.Turn%2] = false

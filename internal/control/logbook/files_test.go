@@ -56,7 +56,7 @@ func TestEntriesForgetOnlyANodesOldestIncarnation(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	whole := leaf{3, Entries{{self, 9, 4, true, End{}, Takeover{[]cluster.Incarnation{2}, 7, 3}}}}
+	whole := leaf{3, Entries{{self, 9, 4, true, End{}, Takeover{[]cluster.Incarnation{2}, 7, 3}}}, formers{"ann": {2}}}
 	f.Add(whole.encode())
 	f.Add(whole.encode()[:40])
 	f.Fuzz(func(t *testing.T, content []byte) {

@@ -6,6 +6,7 @@
 package logbook
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -141,7 +142,7 @@ type Book struct {
 	began  clock.Time                  // zero until the daemon has joined
 	copied map[cluster.Node]clock.Time // the last entry of this node's that each of its site has synced
 
-	formers map[string]cluster.Incarnation // of this node, by the desktop that listed each as the daemon joined, until it lists this one
+	formers formers
 
 	recalling, asked clock.Time               // when the listeners were first and last asked
 	recalled         map[cluster.Node]Entries // their answers
@@ -156,7 +157,7 @@ func Open(node *port.Node, fs vfs.FS, dir string, host Host) *Book {
 // Follow is called after each change to the ledger, once the daemon has joined it and knows all its replicas.
 func (b *Book) Follow() {
 	if b.began == 0 {
-		b.began, b.formers = b.host.Steady(), b.listedFormers()
+		b.began, b.formers = b.host.Steady(), b.listedFormers(b.files.formers)
 		b.enter()
 	}
 }
@@ -193,7 +194,7 @@ func (b *Book) enter() {
 	b.entries.add(entry, keptOwn)
 	entries := slices.Clone(b.entries)
 	var err error
-	b.writing = true
+	b.writing, b.files.formers = true, maps.Clone(b.formers)
 	b.node.Loop.Go(func() { err = b.files.write(entries) }, func() {
 		if b.writing = false; err == nil { // a disk that fails is reported by those who need it
 			b.tell(entries)

@@ -19,32 +19,43 @@ type Takeover struct {
 	Index  lineage.Index
 }
 
-// listedFormers returns the other incarnations of this node that desktops list.
-func (b *Book) listedFormers() map[string]cluster.Incarnation {
-	formers := map[string]cluster.Incarnation{}
+// formers are this node's other incarnations that each desktop has listed, until an entry says that this one has replaced them.
+// They are stored, since a daemon may end between the ledger's listing and that entry. The slices are replaced, never changed.
+type formers map[string][]cluster.Incarnation
+
+// listedFormers adds those that desktops list now to those that the last daemon has left.
+func (b *Book) listedFormers(left formers) formers {
+	found := formers{}
 	for name, d := range b.node.State().Desktops {
 		replicas := d.Replicas
 		if d.Attempt.Inbound() {
 			replicas = d.Attempt.Replicas
 		}
 		for _, m := range replicas {
-			if m = d.AsListed(m); m.Node == b.node.Self.Node && m != b.node.Self && m.Incarnation != 0 {
-				formers[name] = m.Incarnation
+			if m = d.AsListed(m); m.Node != b.node.Self.Node {
+				continue
+			}
+			all := slices.DeleteFunc(union(left[name], m.Incarnation), func(i cluster.Incarnation) bool { return i == 0 || i == b.node.Self.Incarnation })
+			if len(all) > 0 {
+				found[name] = all
 			}
 		}
 	}
-	return formers
+	return found
+}
+
+func union(some []cluster.Incarnation, more ...cluster.Incarnation) []cluster.Incarnation {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(some, more))))
 }
 
 // takeover returns this incarnation's, with all that the ledger has recorded since its last entry.
 func (b *Book) takeover() Takeover {
 	state, t := b.node.State(), b.entries.Of(b.node.Self).Takeover
-	maps.DeleteFunc(b.formers, func(name string, former cluster.Incarnation) bool {
+	maps.DeleteFunc(b.formers, func(name string, replaced []cluster.Incarnation) bool {
 		d := state.Desktop(name)
 		listed := d.Presence == ledger.Resident && slices.Contains(d.Replicas, b.node.Self)
 		if listed {
-			from := slices.Sorted(slices.Values(append(slices.Clone(t.From), former)))
-			t = Takeover{slices.Compact(from), state.Lineage.Tip(), lineage.Index(state.Index)}
+			t = Takeover{union(t.From, replaced...), state.Lineage.Tip(), lineage.Index(state.Index)}
 		}
 		return listed
 	})

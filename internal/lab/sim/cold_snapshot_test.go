@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/base/vfs/memfs"
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/control/logbook"
@@ -56,12 +57,12 @@ func (s stage) cycles(nodes ...*node) {
 }
 
 func TestADiskWhoseSubstituteTookWritesCountsAsRestored(t *testing.T) {
-	for name, empty := range map[string]bool{"an empty one": true, "an older copy": false} {
+	for name, c := range map[string]struct{ empty, crashes bool }{"an empty one": {empty: true}, "an older copy": {}, "one whose daemon crashes as it is listed": {true, true}} {
 		t.Run(name, func(t *testing.T) {
 			playOn(t, withListeners, *plays, func(s stage) {
 				s.stormy = true
 				swapped, substitute := s.node("a/1"), memfs.New()
-				if !empty {
+				if !c.empty {
 					substitute = s.snapshots()[swapped]
 				}
 				s.keepsWriting(soon)
@@ -74,6 +75,9 @@ func TestADiskWhoseSubstituteTookWritesCountsAsRestored(t *testing.T) {
 				second.heal()
 				s.run(2 * soon)
 				s.d.exposed = true // a/2 may have lagged
+				if c.crashes {
+					s.crashesDaemonOnceListed(swapped)
+				}
 				for end := s.now + restWithin; s.d.boots == 1 && s.now < end; s.run(soon) {
 					s.recoverWithout(third)
 				}
@@ -90,6 +94,14 @@ func TestADiskWhoseSubstituteTookWritesCountsAsRestored(t *testing.T) {
 				s.failsOver("a")
 			})
 		})
+	}
+}
+
+func (s stage) crashesDaemonOnceListed(n *node) {
+	if slices.Contains(s.d.record.Replicas, cluster.Member{Node: n.name, Incarnation: n.incarnation}) {
+		n.crashDaemon().heal()
+	} else {
+		s.after(time.Millisecond, func() { s.crashesDaemonOnceListed(n) })
 	}
 }
 
