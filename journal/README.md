@@ -999,6 +999,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [offsite-list-shows-lost-copies](bugs/offsite-list-shows-lost-copies.md) | After a site's restore, others counted off-site copies that were gone |
 | [old-request-reuses-erased-id](bugs/old-request-reuses-erased-id.md) | An old call made a second desktop with an erased one's ID |
 | [one-restore-erases-desktops](bugs/one-restore-erases-desktops.md) | One site's restore erased desktops that nobody had deleted |
+| [recovery-after-restore-revives-token](bugs/recovery-after-restore-revives-token.md) | A recovery after a restore of every site revived a revoked token |
 | [restore-erases-moved-desktop](bugs/restore-erases-moved-desktop.md) | A restore of two sites erased a desktop that nobody had deleted |
 | [restored-sleeper-wakes-twice](bugs/restored-sleeper-wakes-twice.md) | Saved memory ran a second time after an announced restore |
 | [revoked-admin-slips-in-after-restore](bugs/revoked-admin-slips-in-after-restore.md) | A restored site obeyed a revoked admin once its review had ended |

@@ -206,6 +206,7 @@ func (t *txn) recover(d *Desktop, epoch cluster.Epoch) error {
 		t.bury(d)
 		return nil
 	}
+	t.doubtRecovered(d)
 	t.Revoked.enforce(&d.Access)
 	d.Presence, d.Site, d.Floor, d.Stopped, d.Overlap = Resident, t.Site, r.Floor, was.Stopped, 0
 	d.renew(t.Index)

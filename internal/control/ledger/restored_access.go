@@ -64,7 +64,9 @@ func (s *State) unrevoked() []pki.TokenID {
 		all.Tokens = append(all.Tokens, tokens...)
 	}
 	for _, d := range s.Desktops {
-		all.Tokens = append(all.Tokens, d.Tokens...)
+		if all.Tokens = append(all.Tokens, d.Tokens...); d.Attempt != nil && s.Version >= Version7 { // it may be arriving
+			all.Tokens = append(all.Tokens, d.Attempt.History.Tokens...)
+		}
 	}
 	return slices.Compact(slices.SortedFunc(slices.Values(all.Unrevoked()), compareTokens))
 }

@@ -64,6 +64,9 @@ type Revocations struct {
 	// Dates has each node's date when it last changed these or a user's record.
 	Dates map[cluster.Node]time.Time `cbor:",omitempty"`
 
+	// EndedBefore is the site's latest restore that no other could answer for. An operator has ended all tokens from before it.
+	EndedBefore time.Time `cbor:",omitzero"`
+
 	// Counted is a date that the nodes' monotonic clocks have reached too, from Version7 on.
 	Counted Counted `cbor:",omitzero"`
 

@@ -51,6 +51,38 @@ func TestADesktopThatWasDeletedAfterItsCheckpointComesBackDeleted(t *testing.T) 
 	}
 }
 
+// Every site has been restored, so none knows whether the checkpoint's token was revoked, and no ledger lists it.
+func TestARecoveryAfterARestoreOfEverySiteRevivesNoToken(t *testing.T) {
+	steps := []func(fixture){
+		func(f fixture) {
+			require.NoError(t, f.at(0, Enrol{Site: "b", View: f.Directory.View, Last: true, Review: f.Directory.Review.Round}))
+		},
+		func(f fixture) { f.do(Confirm{}) },
+		func(f fixture) { f.do(Confirm{Restored: true}) },
+	}
+	for recoveredAfter := range len(steps) + 1 {
+		f, unique := withOrphan(t), uint64(99)
+		f.commit(batch{By: f.Member("a/1"), Daemon: unique, After: f.Nodes["a/1"].Joined, Memory: f.memory, Cold: true, Restored: true, Now: noon})
+		for _, step := range steps[:recoveredAfter] {
+			step(f)
+		}
+		f.claimBob(lostBob)
+		require.Equal(t, recoveredAfter == 1, f.Suspends(f.grantBob(), pki.TokenID{1}), recoveredAfter)
+		for _, step := range steps[recoveredAfter:] {
+			step(f)
+		}
+		require.Equal(t, Banned, f.Desktop("bob").Standing(pki.TokenID{1}), recoveredAfter)
+	}
+}
+
+func TestARestoredSiteDoubtsTheTokensOfADesktopThatWasArriving(t *testing.T) {
+	f, token := newFixture(t, 3).upgraded(), pki.TokenID{1}
+	f.Desktops["bob"] = &Desktop{Name: "bob", Presence: Away, Attempt: &Attempt{From: cluster.Member{Node: "b/1"}, History: History{Access: Access{Tokens: []Token{{ID: token}}}}}}
+	f.startRestored()
+	f.answer("b")
+	require.True(t, f.Suspicion.Covers(token))
+}
+
 func TestARecoveryDoesNotGiveADesktopBackToItsLastUser(t *testing.T) {
 	owner := ownerOfBob(t, "lee")
 	owner.do(SetUser{Name: "bob", User: "max"})

@@ -21,6 +21,9 @@ type Suspicion struct {
 	// Everywhere means that the site has others, and all of them have been restored too.
 	Everywhere bool `cbor:",omitempty"`
 
+	// Restarted is when the site did, from Version7 on. A token from before that is in doubt too, though only a checkpoint lists it.
+	Restarted time.Time `cbor:",omitzero"`
+
 	// Announced means that 'node restore' has marked a node's folder, so that this is no mere sign. It may be set before Since.
 	Announced bool `cbor:",omitempty"`
 }
@@ -29,6 +32,7 @@ type Suspicion struct {
 type Denial struct {
 	Tokens     []pki.TokenID `cbor:",omitempty"` // as in a Suspicion
 	Everywhere bool          `cbor:",omitempty"` // likewise
+	Restarted  time.Time     `cbor:",omitzero"`  // likewise
 	Opened     []string      `cbor:",omitempty"` // the desktops that listed those; sorted
 }
 
@@ -70,6 +74,28 @@ func (t *txn) suspend() {
 		t.note(Event{Action: "site.suspected", Subject: string(t.Site), Detail: "its users' tokens are suspended, since it may have been restored and no other site knows which had been revoked"})
 	}
 	t.Suspicion.Since, t.Suspicion.Tokens, t.Revoked.Unwitnessed = t.now, unionOf(t.Suspicion.Tokens, t.Revoked.Unwitnessed), nil
+	if t.Version >= Version7 {
+		t.Suspicion.Restarted = t.Branched
+	}
+}
+
+// doubtRecovered treats the tokens that a checkpoint brings back as if the ledger had had them when the site was restored.
+func (t *txn) doubtRecovered(d *Desktop) {
+	if t.Version < Version7 {
+		return
+	}
+	for _, token := range d.Tokens {
+		switch id := []pki.TokenID{token.ID}; {
+		case token.Issued.Before(t.Revoked.EndedBefore):
+			t.Revoked.Tokens[token.ID] = true
+		case t.Gaps.Open != 0 && token.Issued.Before(t.Branched):
+			t.Revoked.Unwitnessed = unionOf(t.Revoked.Unwitnessed, id)
+		case token.Issued.Before(t.Suspicion.Restarted):
+			t.Suspicion.Tokens = unionOf(t.Suspicion.Tokens, id)
+		case token.Issued.Before(t.Denial.Restarted):
+			t.Denial.Tokens = unionOf(t.Denial.Tokens, id)
+		}
+	}
 }
 
 // noteCopied follows distrust, with the desktop that gave the sign.
@@ -117,10 +143,13 @@ func (c Confirm) apply(t *txn) error {
 	case !c.Restored:
 		t.editAll(func(d *Desktop) bool { return slices.Contains(was.Desktops, d.Name) }, func(d *Desktop) { d.Doubted = time.Time{} })
 		if old := t.Denial; t.Version >= Version7 && t.Suspected() {
-			t.Denial = Denial{unionOf(old.Tokens, was.Tokens), old.Everywhere || was.Everywhere, slices.Compact(slices.Sorted(slices.Values(slices.Concat(old.Opened, t.matching(lists)))))}
+			t.Denial = Denial{unionOf(old.Tokens, was.Tokens), old.Everywhere || was.Everywhere, was.Restarted, slices.Compact(slices.Sorted(slices.Values(slices.Concat(old.Opened, t.matching(lists)))))}
 		}
 	case len(t.Directory.Sites) <= 1 || was.Everywhere || t.Denial.Everywhere:
 		t.revokeAll(was.Tokens)
+		if was.Everywhere || t.Denial.Everywhere { // an only site may yet find others, whose tokens are good
+			t.Revoked.EndedBefore = slices.MaxFunc([]time.Time{t.Revoked.EndedBefore, was.Restarted, t.Denial.Restarted}, time.Time.Compare)
+		}
 	default: // the sites that it has found since know of revocations, and their desktops were not restored
 		t.editAll(lists, func(d *Desktop) {
 			d.Tokens = slices.DeleteFunc(d.Tokens, func(token Token) bool { return was.Covers(token.ID) })
