@@ -155,7 +155,7 @@ func (r *Row) set(column Column, cell, unit string) (err error) {
 		r.Days, err = parseWeekdays(cell)
 		return err
 	case SleepAfter:
-		after, err := config.ParseSleepAfter(strings.ReplaceAll(cell, " ", ""))
+		after, err := config.ParseSleepAfter(spacedUnit.ReplaceAllString(cell, "$1"))
 		r.SleepAfter = &after
 		return err
 	case Guest:
@@ -170,3 +170,6 @@ func (r *Row) set(column Column, cell, unit string) (err error) {
 	*map[Column]*string{Name: &r.Name, Home: &r.Home, Work: &r.Work, Image: &r.Image}[column] = cell
 	return cluster.CheckName(cell)
 }
+
+// spacedUnit finds the spaces that a time may have. One between two numbers would make 130 minutes of "1 30m".
+var spacedUnit = regexp.MustCompile(` *(\pL) *`)

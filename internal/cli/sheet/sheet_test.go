@@ -163,7 +163,7 @@ func TestACellHasAnyNumberOfSSHKeys(t *testing.T) {
 func TestAnEmptyCellOfSleepAfterIsNotNever(t *testing.T) {
 	rows := read(t, "name,home,work,Sleep After\nann,a,b,30 min\nbob,a,b,Never\ncy,a,b,\n")
 	require.Equal(t, []*time.Duration{new(30 * time.Minute), new(time.Duration), nil}, []*time.Duration{rows[0].SleepAfter, rows[1].SleepAfter, rows[2].SleepAfter})
-	for _, cell := range []string{"30", "yes", "31d", "5ms"} {
+	for _, cell := range []string{"30", "yes", "31d", "5ms", "1 30m"} {
 		_, err := Read(strings.NewReader("name,home,work,sleep after\nann,a,b,"+cell), desktops)
 		require.ErrorContains(t, err, "line 2: column sleep after", cell)
 	}
