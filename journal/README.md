@@ -446,6 +446,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [console-pastes-interleave](bugs/console-pastes-interleave.md) | A paste into a console was mixed with the next one |
 | [console-shows-old-as-current](bugs/console-shows-old-as-current.md) | The console showed what it did not know |
 | [console-shows-overtaken-as-live](bugs/console-shows-overtaken-as-live.md) | The console showed as live what events had overtaken |
+| [console-small-faults](bugs/console-small-faults.md) | Faults of the operators' console |
 | [console-sticks-to-cut-off-node](bugs/console-sticks-to-cut-off-node.md) | The web console stayed with a node that had no quorum |
 | [console-wakes-no-guest](bugs/console-wakes-no-guest.md) | Typing at the console of a suspended guest got no answer |
 | [core-dump-holds-guest-memory](bugs/core-dump-holds-guest-memory.md) | A core dump held the user's memory |
@@ -490,6 +491,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [disk-serve-outlives-second-recovery](bugs/disk-serve-outlives-second-recovery.md) | `disk serve` outlived `desktop recover` after an earlier `site recover` |
 | [disk-serve-outlives-site-recover](bugs/disk-serve-outlives-site-recover.md) | `disk serve` went on with an older disk after `site recover` |
 | [disk-serve-outlives-start](bugs/disk-serve-outlives-start.md) | `disk serve` outlived a start of its desktop |
+| [disk-serve-stalls](bugs/disk-serve-stalls.md) | `disk serve` stalls when a node that it passes through fails |
 | [disk-served-before-verdict](bugs/disk-served-before-verdict.md) | A disk could be served by the record from before its desktop arrived |
 | [disks-newer-than-ledgers](bugs/disks-newer-than-ledgers.md) | With only its ledgers restored, a site never booted its desktops |
 | [ditto-in-first-column-drops-row](bugs/ditto-in-first-column-drops-row.md) | Ditto marks in the first column dropped a row |
@@ -498,6 +500,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [doubt-refuses-new-token](bugs/doubt-refuses-new-token.md) | A source in doubt refused a token that its destination had issued |
 | [doubt-resets-untouched-connection](bugs/doubt-resets-untouched-connection.md) | A desktop that resumes from doubt resets connections that lost nothing |
 | [down-node-blames-scheduler](bugs/down-node-blames-scheduler.md) | A move to a node that was down blamed the link's scheduler |
+| [downgrade-forgets-lease](bugs/downgrade-forgets-lease.md) | A site that is put back on an old release forgets the week's lease |
 | [drain-advises-pushing-private-disk](bugs/drain-advises-pushing-private-disk.md) | A site's drain advised pushing a user's disk to every site |
 | [drain-ends-with-one-copy](bugs/drain-ends-with-one-copy.md) | A site's drain ended while a disk's layer was on one node of its new site |
 | [drain-hides-its-flows](bugs/drain-hides-its-flows.md) | A drain did not always say that it would end flows |
@@ -556,6 +559,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [failover-returns-to-hung-host](bugs/failover-returns-to-hung-host.md) | A failover went back to the host whose disk hung, for ever |
 | [failover-to-node-without-layer](bugs/failover-to-node-without-layer.md) | A desktop was given to a node that had no room for its image |
 | [false-lost-writes-alarm](bugs/false-lost-writes-alarm.md) | Two sound machines that restarted together raised an alarm about lost writes |
+| [false-word](bugs/false-word.md) | An operator's false word can run a desktop twice |
 | [far-guests-starved](bugs/far-guests-starved.md) | Moves of distant emulated guests were refused in CI |
 | [firewall-drops-move-reset](bugs/firewall-drops-move-reset.md) | A guest with a firewall was not told that a move had ended its connections |
 | [firmware-tidying-called-unbootable](bugs/firmware-tidying-called-unbootable.md) | About every 57th UEFI boot took minutes, and the disk was blamed |
@@ -599,6 +603,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [half-close-cuts-upload](bugs/half-close-cuts-upload.md) | An upload was cut off ten seconds after the guest closed its own half |
 | [half-upgraded-restore-revives-token](bugs/half-upgraded-restore-revives-token.md) | A restore of a half-upgraded site revived a revoked token |
 | [halted-vm-shown-running](bugs/halted-vm-shown-running.md) | A machine that QEMU had halted was listed as running |
+| [handover-needs-no-warrant](bugs/handover-needs-no-warrant.md) | One node's word that a desktop has changed hands is believed |
 | [hangup-leaves-files](bugs/hangup-leaves-files.md) | Closing a terminal left `disk serve`'s folder behind |
 | [hangup-leaves-socket](bugs/hangup-leaves-socket.md) | A socket that `connect` left behind kept it from starting again |
 | [hangup-looks-complete](bugs/hangup-looks-complete.md) | Killing connect made half an answer look whole |
@@ -612,6 +617,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [host-believes-gateway](bugs/host-believes-gateway.md) | A host believed any gateway that named a token |
 | [host-disk-stalls](bugs/host-disk-stalls.md) | Writes wait for the host's disk, though two replicas are sound |
 | [host-fails-in-freeze](bugs/host-fails-in-freeze.md) | A fault at the old or the new host inside the freeze stretches it |
+| [host-pause-holds-freeze](bugs/host-pause-holds-freeze.md) | A pause of the source's daemon holds a freeze for as long as it lasts |
 | [host-without-peers-never-resigns](bugs/host-without-peers-never-resigns.md) | A host that reached neither peer held its writes for ever |
 | [hung-boot-waits-for-ever](bugs/hung-boot-waits-for-ever.md) | A process that hung as it booted left its desktop starting for ever |
 | [hung-calls-block-cached-reads](bugs/hung-calls-block-cached-reads.md) | A few desktops' hung calls blocked every desktop's cached reads |
@@ -642,16 +648,25 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [keeper-out-of-reach](bugs/keeper-out-of-reach.md) | A move failed with a false cause if only its standby's keeper was out of reach |
 | [key-repeats-at-a-move](bugs/key-repeats-at-a-move.md) | A key was doubled at a move |
 | [killed-restore-outlives-erasure](bugs/killed-restore-outlives-erasure.md) | A killed `node restore` left disks that no erasure reached |
+| [large-desktop-refused](bugs/large-desktop-refused.md) | A large desktop moves only from a host with idle cores |
+| [large-window-collapses](bugs/large-window-collapses.md) | A large TigerVNC window collapses |
+| [late-order-gaps](bugs/late-order-gaps.md) | What the guards on late orders leave |
+| [loose-words](bugs/loose-words.md) | Plans, lists and errors that mislead |
 | [lost-ledger-leaves-snapshots](bugs/lost-ledger-leaves-snapshots.md) | A lost ledger left snapshots that no command listed or erased |
 | [lost-ledger-skips-upgrade](bugs/lost-ledger-skips-upgrade.md) | A ledger that was begun again took every node for upgraded |
 | [lost-only-witness-holds-recovery](bugs/lost-only-witness-holds-recovery.md) | A lost site stayed another's only witness for ever |
 | [named-snapshots-fill-disk](bugs/named-snapshots-fill-disk.md) | Named snapshots could fill a disk |
+| [narrow-link-overrun](bugs/narrow-link-overrun.md) | Moves overrun a narrow uplink |
 | [new-microsoft-key-not-trusted](bugs/new-microsoft-key-not-trusted.md) | A loader with Microsoft's present signature got no Secure Boot |
+| [new-user-removes-before-create](bugs/new-user-removes-before-create.md) | `--new-user` removes the last user even if the desktop is then refused |
 | [next-swtpm-stops-uefi](bugs/next-swtpm-stops-uefi.md) | No UEFI desktop started with swtpm's next release |
+| [no-key-rotation](bugs/no-key-rotation.md) | The cluster's key cannot be replaced |
 | [node-remove-waits-for-silent-site](bugs/node-remove-waits-for-silent-site.md) | `node remove` hung while another site was silent, and blamed the disks |
 | [offsite-copy-without-its-layer](bugs/offsite-copy-without-its-layer.md) | An off-site copy was listed after its only layer was lost |
 | [old-snapshot-deletion-forgotten](bugs/old-snapshot-deletion-forgotten.md) | A deleted snapshot came back with a node that was off for 128 deletions |
 | [outvoted-node-takes-move](bugs/outvoted-node-takes-move.md) | A node that held its desktops still took a move |
+| [overload-regression](bugs/overload-regression.md) | An overloaded link has fewer trips on time than with 7abad894 |
+| [page-faults-left](bugs/page-faults-left.md) | Small faults that are left on the users' page |
 | [placement-ignores-uefi](bugs/placement-ignores-uefi.md) | Placement ignored a missing swtpm or firmware |
 | [private-flag-erases-shared-image](bugs/private-flag-erases-shared-image.md) | One field of `CreateDesktop` had a shared image erased with the desktop |
 | [refused-snapshot-delete-deletes](bugs/refused-snapshot-delete-deletes.md) | On a full disk, `snapshot delete` was refused and deleted all the same |
@@ -659,14 +674,21 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [restore-boots-half-arrived](bugs/restore-boots-half-arrived.md) | A restored site booted a half-copied standby |
 | [restore-boots-half-rollback](bugs/restore-boots-half-rollback.md) | A restored site booted a half rolled-back disk |
 | [retaken-snapshot-has-two-disks](bugs/retaken-snapshot-has-two-disks.md) | One named snapshot came to be two disks |
+| [revoked-token-works-a-week](bugs/revoked-token-works-a-week.md) | A revoked token works for a week at a site that is cut off |
+| [screens-starve-short-shift](bugs/screens-starve-short-shift.md) | Screens starve a backlog of moves |
 | [secure-boot-shown-but-off](bugs/secure-boot-shown-but-off.md) | A desktop was shown with Secure Boot, and had none |
 | [sending-counts-as-answering](bugs/sending-counts-as-answering.md) | A user who was kept out of a virtual machine was never told |
+| [sheet-joins-numbers](bugs/sheet-joins-numbers.md) | A sheet read "1 30m" as 130 minutes |
+| [sheet-times-ignore-summer-time](bugs/sheet-times-ignore-summer-time.md) | A sheet's times are an hour out once the clocks change |
 | [silent-node-looks-empty](bugs/silent-node-looks-empty.md) | A silent node looked empty, so a plan could pass for whole |
 | [site-drain-forgets-snapshots](bugs/site-drain-forgets-snapshots.md) | A site's drain called it empty while it had a snapshot's only copies |
 | [sleep-eats-snapshots](bugs/sleep-eats-snapshots.md) | Saved memory pushed out other desktops' snapshots and off-site copies |
 | [sleep-order-breaks-served-disk](bugs/sleep-order-breaks-served-disk.md) | `desktop sleep` cut off the client of a served disk |
+| [slow-cut-lost-to-paste](bugs/slow-cut-lost-to-paste.md) | A paste can replace a cut that the guest is slow to report |
 | [snapshots-hidden-by-older-site](bugs/snapshots-hidden-by-older-site.md) | Snapshots could not be read while their desktop was at a site of 7abad894 |
 | [snapshots-on-own-volume-never-taken](bugs/snapshots-on-own-volume-never-taken.md) | Scheduled snapshots failed for ever, in silence |
+| [snapshots-unlisted](bugs/snapshots-unlisted.md) | What lists and plans miss of snapshots and off-site copies |
+| [stale-off-site-copies](bugs/stale-off-site-copies.md) | A commuter's off-site copy can be 15 hours old |
 | [stop-after-reload-kills](bugs/stop-after-reload-kills.md) | After a reload, `systemctl stop` killed the daemon |
 | [stopped-site-looks-healthy](bugs/stopped-site-looks-healthy.md) | No metric showed that a site kept its users out |
 | [kept-out-user-told-unreachable](bugs/kept-out-user-told-unreachable.md) | A user who was kept out was told that the cluster could not be reached |
@@ -1135,7 +1157,9 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [witnesses-change-while-off](bugs/witnesses-change-while-off.md) | A site whose witnesses changed while it was off waited for every site |
 | [witnesses-let-deletion-run-out](bugs/witnesses-let-deletion-run-out.md) | Witnesses let a deletion from a backup run out |
 | [woken-host-spoils-standby](bugs/woken-host-spoils-standby.md) | A host that woke late replaced a good standby with its stale memory |
+| [write-storm-starves-desktops](bugs/write-storm-starves-desktops.md) | Writers that fill the LAN starve some desktops for as long as they write |
 | [wrong-clock-stops-signer-calls](bugs/wrong-clock-stops-signer-calls.md) | A wrong clock stopped the calls that need the cluster's key |
+| [wrong-guess-fills-uplink](bugs/wrong-guess-fills-uplink.md) | A wrong guess fills an office's uplink |
 | [wrong-memory-for-good](bugs/wrong-memory-for-good.md) | A source's silence passed for a match |
 | [wrong-memory-runs-on](bugs/wrong-memory-runs-on.md) | After a missed dirty page the desktop ran on, and a restart could lose the alarm |
 | [wrong-memory-until-audit](bugs/wrong-memory-until-audit.md) | Ownership passed with memory that the tracker had missed |

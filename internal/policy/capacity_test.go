@@ -9,6 +9,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 const (
@@ -132,4 +133,9 @@ func TestALinkThatLeavesEveryFlowSlowIsStillMeasured(t *testing.T) {
 	require.EqualValues(t, 3*mib, slowFlows(3*mib, 3*mib, both), "it carries all that it should")
 	require.EqualValues(t, 3*mib, slowFlows(mib, 3*mib, map[cluster.Site]time.Duration{"a": buffer / 2}), "the queue is at one far end")
 	require.EqualValues(t, 3*mib, slowFlows(mib, 3*mib, map[cluster.Site]time.Duration{"a": delayedAcks, "b": delayedAcks}))
+}
+
+func TestAQueueThatEverySlowFlowSeesLowersTheRateOfAFullLink(t *testing.T) {
+	found := slowFlows(3*mib, 3*mib, map[cluster.Site]time.Duration{"a": buffer / 2, "b": buffer / 2})
+	openbug.Shows(t, "narrow-link-overrun", func(t openbug.T) { require.Less(t, found, int64(3*mib)) })
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 func TestNoPauseGoesWithoutACheckUnlessThatIsWaived(t *testing.T) {
@@ -60,7 +62,9 @@ func TestAMoveWaitsForCoresAndIsThenRefusedForThat(t *testing.T) {
 	require.ErrorContains(t, m.ShortOfCores(), "takes 1s to read all of its memory")
 	require.NoError(t, wait(time.Second, time.Millisecond))
 	require.NoError(t, wait(coresPatience, time.Second), "one rehearsal that fits starts the count again")
-	require.ErrorContains(t, wait(time.Second, time.Second), "needs more idle cores")
+	err := wait(time.Second, time.Second)
+	require.ErrorContains(t, err, "needs more idle cores")
+	openbug.Shows(t, "large-desktop-refused", func(t openbug.T) { require.NoError(t, err) })
 }
 
 func TestADryRunRefusesAMoveWhoseCheckWouldNotFit(t *testing.T) {

@@ -11,3 +11,5 @@
 **Test.** `TestASuccessorTakesOnlyPortsThatAreFreeOrItsPredecessors`, `TestEveryAddressOfANodesFileIsTried`, and on real nodes `TestAPlannedRestartOrReloadHoldsNoWriteAndNoConnection` and `TestARunningClusterIsNotUpgradedPastARelease`.
 
 **Cost.** A reload replays the ledger once more, while the old daemon still serves.
+
+**What is left.** A reload back to 9656ac03 on an upgraded site exits with 0 and leaves no daemon, since the successor is that release's code.

@@ -25,3 +25,5 @@ The model shows the same of this protocol: with "a timeout resumes the source" i
 **What narrows it.** The proof leaves one message's flight, which is RELEASE's. The window is a round trip, since a source that has READY cannot know that a cut has begun behind it. A replica that hears RELEASE late polls at once, so the desktop runs soon after a path heals. The stop is listed as a stall, and `status` has an alarm while it lasts.
 
 **Test.** `TestACutoverInDoubtWaitsForAPath` in the simulation.
+
+`TestADesktopRunsThroughACutInItsCutover` asserts the right behaviour, and is expected to fail.

@@ -15,3 +15,5 @@
 **Test.** `TestAnErasureReachesACopyThatIsSetAsideAtASiteWithNoStandby` and `TestAnErasureReachesACopyWhoseNameHasANewDesktop`.
 
 So the copy is not erased, but reported: `desktop deleted` lists every copy that is set aside, and no longer says by its silence that none is left. `TestACopyThatAnErasureCannotReachIsListed` has that case.
+
+`TestAnErasureReachesACopyWhoseSiteKnowsOfTheNamesNextDesktop` asserts the right behaviour, and is expected to fail.

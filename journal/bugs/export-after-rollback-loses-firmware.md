@@ -11,3 +11,5 @@
 **Cost.** Making a virtual machine reads 2 MiB of its image, as before, after a binary search of the index.
 
 **Test.** `TestTheFirmwaresStateFollowsItsDiskThroughAnyHistory`.
+
+**What is left.** A write past the old area through `disk serve`, between a growth and a boot, hides the area from an import.

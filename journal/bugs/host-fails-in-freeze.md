@@ -21,3 +21,5 @@ But the guest may have run and answered users without writing its disk, so they 
 **What narrows it.** A daemon that is told to stop finishes its cutovers first, one that has lately stood still begins none, and a new daemon settles its predecessor's attempt at once (M9, S1). A destination that fails before it asks for OPEN costs under 500 ms, and so does [the only peer of two replicas](../pairs.md).
 
 **Test.** `TestAHostThatStopsInTheFreezeIsWaitedFor` in the simulation.
+
+`TestADesktopKeepsItsMemoryIfItsNewHostDiesBeforeItRuns` asserts the right behaviour, and is expected to fail.

@@ -12,3 +12,5 @@
 Resuming without the entry is the first rule that the model rejected there.
 
 **Test.** `TestAMoveInsideASiteWaitsForItsThirdNode` in the simulation.
+
+`TestADesktopMovesInsideASiteThatHasANodeDown` asserts the right behaviour, and is expected to fail.

@@ -11,3 +11,5 @@ Equal positions prove nothing, since the one that went back may have gone back t
 That is a counterexample of [spec/absent.pml](../../spec/absent.pml). It was also tried in code, by letting two replicas at one position be a quorum. This test then passed, and two in `marks_test.go` lost acknowledged writes at every seed.
 
 **Test.** `TestADesktopWaitsForAReplicaThatDoesNotReturnFromAPowerCut`.
+
+`TestADesktopBootsAfterAPowerCutThoughOneNodeStaysOff` asserts the right behaviour, and is expected to fail.

@@ -35,3 +35,5 @@ The last was missing from the first design, and makes a restart depend on the ho
 Notes are kept in memory, so a site whose two remaining nodes reboot together still waits. Replicas leave none: a desktop whose host was not drained waits under Q1.
 
 **Test.** `TestASiteGoesOnAfterAPlannedRebootWhileAVoterIsDown`, `TestANoteDoesNotVouchForAnOlderDisk` and `TestANoteIsVoidOnceItsWriterHasStartedAgain`. `TestAVoterThatCrashesWhileAnotherIsDownWaitsForThatOne` shows the limit.
+
+`TestADesktopBootsAfterItsHostsCrashWhileAVoterIsDown` asserts the right behaviour, and is expected to fail.

@@ -8,4 +8,9 @@
 
 **Cause.** Not traced beyond that. A failover adds work, and nothing holds one back when every node of the site is starved. Background work is [slowed on a starved node](../../docs/overload.md), and that was not enough. No profile shows what filled the cores.
 
-**What helps.** Sites of four cores took a shorter burst of the same rate with no harm, and so did most of those with two. The default `failover_after` of 30 s should make the circle harder to enter. That was not tried.
+**What helps.** Sites of four cores took a shorter burst of the same rate with no harm, and so did most of those with two.
+
+**Reproduced** by a tester of release 6. With a sixth of a core for 240 desktops and a `failover_after` of 3 s, 39 to 158 rebooted, and no acknowledged write was lost. With the default of 30 s none did in three runs, down to a twentieth of a core.
+Each reboot came from the `Isolated` branch of `resigning`, and not from the leader. A starved host hears its peers late and shuns both, while their soundings arrive, so it blames its own port.
+
+**Tried.** No fix yet. A host could refuse to resign while it is itself late. In the simulation, all three daemons were made to wait 0.4 to 2.5 s at a time for 40 s, and one desktop did not reboot in 16 plays. So it seems to take the queues of many desktops.

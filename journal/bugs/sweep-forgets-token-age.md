@@ -23,3 +23,5 @@ A token that `assign` has copied to another site takes neither proof along, so i
 **Cost.** Up to 27 small messages for a move of a desktop whose tokens' ages its destination lacks. A source of cf2d4c0 logs each as dropped. A token lists up to four IDs.
 
 **Test.** `TestASweepEndsAReplacementAfterAPowerCut` shows the limit. The fixes have `TestASweepSparesAReplacementAfterItsWholeSiteHasRestarted`, `TestATokenThatWasIssuedAfterASweepWasHeardNeedsNoAge`, `TestASweepSparesAReplacementAfterRestartsInTurn` and `TestASweepSparesAReplacementWhoseIssuerIsSilent`.
+
+`TestASweepSparesAReplacementAfterAPowerCut` asserts the right behaviour, and is expected to fail.

@@ -13,3 +13,5 @@
 **Cost.** A file of an odd size needs `--format raw`.
 
 **Test.** `TestADiskWithNoPartitionTableIsRefusedIfItIsCutShort`, `TestAFileThatEndsInsideASectorIsImportedOnlyAsRaw`, `TestAFileIsImportedOnlyIfItHasTheHashThatIsGiven`.
+
+`TestADiskOfNoKnownFormatIsRefusedIfItIsCutBetweenSectors` asserts the right behaviour, and is expected to fail.

@@ -18,6 +18,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 	"github.com/driftdesk/driftdesk/internal/net/config"
 )
 
@@ -112,4 +113,5 @@ func TestAChainIsWholeOnlyAtTheEndOfABlock(t *testing.T) {
 		require.Equal(t, n%len(block) != 0 && (n+1)%len(block) != 0, isCut(chain[:n]), "%s", chain[:n])
 	}
 	require.False(t, isCut([]byte("subject=CN = desk\r\n"+strings.ReplaceAll(string(chain), "\n", "\r\n")+"# the end\r\n")))
+	openbug.Shows(t, "half-written-chain-served", func(t openbug.T) { require.True(t, isCut(chain[:len(block)])) })
 }

@@ -4,8 +4,11 @@ import (
 	"strings"
 	"testing"
 	"time"
+	_ "time/tzdata" // for machines that have none
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 func TestTimesOfLeavingAreReadAsSpreadsheetsWriteThem(t *testing.T) {
@@ -27,4 +30,15 @@ func TestTimesOfLeavingAreReadAsSpreadsheetsWriteThem(t *testing.T) {
 func TestATimeOfDayIsTakenInTheGivenZone(t *testing.T) {
 	day := time.Date(2027, 1, 5, 12, 0, 0, 0, time.FixedZone("", 9*60*60))
 	require.Equal(t, 22*time.Hour+30*time.Minute, TimeOfDay{true, 7, 30}.SinceMidnightUTC(day))
+}
+
+func TestATimeOfLeavingHoldsAfterTheClocksChange(t *testing.T) {
+	zone, err := time.LoadLocation("Europe/Berlin")
+	require.NoError(t, err)
+	stored := TimeOfDay{true, 7, 30}.SinceMidnightUTC(time.Date(2027, 1, 5, 12, 0, 0, 0, zone))
+	on := func(month time.Month) string {
+		return time.Date(2027, month, 5, 0, 0, 0, 0, time.UTC).Add(stored).In(zone).Format("15:04")
+	}
+	require.Equal(t, "07:30", on(time.February))
+	openbug.Shows(t, "sheet-times-ignore-summer-time", func(t openbug.T) { require.Equal(t, "07:30", on(time.July)) })
 }

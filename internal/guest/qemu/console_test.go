@@ -199,6 +199,7 @@ func TestAConsolesReaderThatFallsBehind(t *testing.T) {
 	run()
 	_, err = pipe.Read(make([]byte, 1))
 	require.ErrorIs(t, err, session.ErrBehind, "what it has read must not pass for the whole")
+	openbug.Shows(t, "console-drops-slow-reader", func(t openbug.T) { require.NoError(t, err) })
 }
 
 func TestAPasteOutlastsALongOutageThatHoldsUpNobody(t *testing.T) {

@@ -263,3 +263,19 @@ func TestACopyThatAnErasureCannotReachIsListed(t *testing.T) {
 		require.NoError(s, n.fs.RemoveAll(path.Join(dataDir, "aside"))) // as the alarm says
 	})
 }
+
+func TestAnErasureReachesACopyWhoseSiteKnowsOfTheNamesNextDesktop(t *testing.T) {
+	holdsIn(t, withStandbys, "erasure-misses-set-aside", func(s stage) bool {
+		bringBack := s.losesTrackOfACopy()
+		s.d.remove()
+		s.rest()
+		s.create(s.d.name, "a")
+		s.rest()
+		s.command("c", ledger.Learn{Sighting: s.record("a/1").Sighting()})
+		n := bringBack()
+		s.run(4 * soon)
+		left := len(n.aside(s.d))
+		require.NoError(s, n.fs.RemoveAll(path.Join(dataDir, "aside")))
+		return left == 0
+	})
+}

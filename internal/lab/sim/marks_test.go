@@ -15,6 +15,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/logbook"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
 	"github.com/driftdesk/driftdesk/internal/control/site"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // restoresOfMarks are what may become of a node's run_dir when its data folder is put back.
@@ -201,6 +202,7 @@ func TestANodeThatIsSavedAndResumedRebootsItsDesktops(t *testing.T) {
 		s.run(soon)
 	})(0, nil)
 	require.ErrorContains(t, err, "though no host of its memory crashed")
+	openbug.Shows(t, "vmclock-save-reboots", func(t openbug.T) { require.NoError(t, err) })
 }
 
 // This is why the guarantees assume that no node is put back with its memory.
@@ -210,6 +212,7 @@ func TestAPeerThatIsPutBackWithNoSignCanCostAWrite(t *testing.T) {
 		s.run(3 * s.failoverAfter)
 	})(0, nil)
 	require.ErrorContains(t, err, "C3")
+	openbug.Shows(t, "put-back-with-memory", func(t openbug.T) { require.NoError(t, err) })
 }
 
 func TestADesktopThatIsPlacedBetweenTwoDaemonsIsNotSaidToHaveGoneBack(t *testing.T) {

@@ -76,6 +76,7 @@ func TestAnOrderThatHasTimedOutMayStillLockANodeOut(t *testing.T) {
 		})(seed, nil))
 	}
 	require.True(t, lockedOut)
+	openbug.Shows(t, "late-declare-lost-node", func(t openbug.T) { require.False(t, lockedOut) })
 }
 
 func TestAPeerThatOtherFilesHaveFilledTakesTrims(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	plans "github.com/driftdesk/driftdesk/internal/control/recovery"
 	"github.com/driftdesk/driftdesk/internal/control/replica"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // losesTwoDisks has a/3 miss all writes from some time before a backup, or after it if that is negative, and then restores the other two nodes in a power cut.
@@ -108,6 +109,7 @@ func TestTwoUnannouncedSnapshotsThatNoNodeHasOutlivedPassForAPowerCut(t *testing
 		s.run(3 * soon)
 	})(0, nil)
 	require.ErrorContains(t, err, "C3")
+	openbug.Shows(t, "two-old-disks-boot-unnoticed", func(t openbug.T) { require.NoError(t, err) })
 }
 
 func TestSoundDisksThatStopFarApartNeedNoOperatorAndRaiseNoAlarm(t *testing.T) {

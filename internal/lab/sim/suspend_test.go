@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/control/consensus"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // suspended has a desktop fail over from a host whose clock stands still. Then it calls woken, which must wake that host.
@@ -30,6 +31,7 @@ func suspended(seed uint64, woken func(s stage, stale *process, wake func())) er
 func TestAHostWhoseClockStoodStillRunsOutItsLease(t *testing.T) {
 	err := suspended(1, func(_ stage, _ *process, wake func()) { wake() })
 	require.ErrorContains(t, err, "runs beside")
+	openbug.Shows(t, "clock-stands-still", func(t openbug.T) { require.NoError(t, err) })
 }
 
 // confirm returns the answer of a process's node, and whether the process then had its lease.

@@ -185,3 +185,9 @@ func TestOneNodeLetsNobodyIntoItsOwnSitesDesktops(t *testing.T) {
 	})(0, nil))
 	openbug.Shows(t, "stolen-node-writes-own-ledger", func(t openbug.T) { require.Equal(t, ledger.Stranger, standing) })
 }
+
+func TestOneNodesWordHandsNoDesktopOver(t *testing.T) {
+	forged := ledger.Revocation{Handover: ledger.Handover{Name: "ann", ID: "1", Epoch: 9, User: "eve"}}
+	believed := new(ledger.State).Believes(forged, nil, wall(0))
+	openbug.Shows(t, "handover-needs-no-warrant", func(t openbug.T) { require.False(t, believed) })
+}

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // endOf returns what a client sees at the end of an answer, once it has sent the requests. A bare Close is what the kernel does for a process that dies.
@@ -58,7 +60,9 @@ func TestOnlyAWholeAnswerEndsCleanly(t *testing.T) {
 
 // Linux has no way to reset it, and it must not hang.
 func TestAUnixClientThatHasSentNothingReadsAPlainEnd(t *testing.T) {
-	require.NoError(t, endOf(t, "unix", false))
+	err := endOf(t, "unix", false)
+	require.NoError(t, err)
+	openbug.Shows(t, "unix-socket-never-reset", func(t openbug.T) { require.Error(t, err) })
 }
 
 func TestAClientThatHasGoneIsToldFromOneThatWaitsForItsAnswer(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/driftdesk/driftdesk/internal/guest/qemu/vdagent"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // The agent's kinds of message.
@@ -220,4 +221,17 @@ func TestAnOfferThatComesWithAPasteYieldsToACopyThatItsViewerHasMissed(t *testin
 		r.sendCut(extendedCut(clipboardNotify|afterClick, nil))
 		r.until(r.relay.Agent.Offered)
 	}
+}
+
+func TestAViewerThatAsksForALargeScreenIsNotShownTheStepToIt(t *testing.T) {
+	r := newAgentRig(t, desktopSize, extendedSize)
+	r.look(func(int) {})
+	r.send([2]byte{setDesktopSize}, size{1920, 1080}, [18]byte{1})
+	step := size{1936, vdagent.LeastHeight - 1}
+	r.guestHears(little(uint32(step.Height), uint32(step.Width)))
+	old := r.relay
+	r.move(step)
+	r.relay.Agent, r.relay.Transfers = old.Agent, old.Transfers
+	r.look(func(int) {})
+	openbug.Shows(t, "large-window-collapses", func(t openbug.T) { require.NotEqual(t, step, r.size) })
 }

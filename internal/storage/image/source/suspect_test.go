@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // filled repeats a text to exactly the size.
@@ -100,4 +102,12 @@ func TestADiskWithNoPartitionTableIsRefusedIfItIsCutShort(t *testing.T) {
 		_, err := Open(writeFile(t, disk[:512<<10]), Detect)
 		require.ErrorContains(t, err, "truncated", name)
 	}
+}
+
+func TestADiskOfNoKnownFormatIsRefusedIfItIsCutBetweenSectors(t *testing.T) {
+	disk, err := Open(writeFile(t, bytes.Repeat([]byte("data"), 1<<18)[:512<<10]), Detect)
+	if err == nil {
+		require.NoError(t, disk.Close())
+	}
+	openbug.Shows(t, "truncated-raw-imported", func(t openbug.T) { require.Error(t, err) })
 }
