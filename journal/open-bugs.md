@@ -8,9 +8,9 @@ The [known issues](../README.md#known-issues) list every open bug that has been 
 | [cold-guest-drops-keys](bugs/cold-guest-drops-keys.md), [key-repeats-at-a-move](bugs/key-repeats-at-a-move.md) | It happens inside a real guest, and only by chance |
 | [downgrade-forgets-lease](bugs/downgrade-forgets-lease.md), [bad-reload-leaves-no-daemon](bugs/bad-reload-leaves-no-daemon.md), [rescue-beside-old-leader-never-ends](bugs/rescue-beside-old-leader-never-ends.md), [changed-export-passes-in-chain](bugs/changed-export-passes-in-chain.md) | It needs an earlier release's code or files |
 | [stale-off-site-copies](bugs/stale-off-site-copies.md), [overload-regression](bugs/overload-regression.md) | The figure is from a simulated month, and no small case has been made |
-| [false-word](bugs/false-word.md), [no-key-rotation](bugs/no-key-rotation.md), [restored-roster-trusts-expelled](bugs/restored-roster-trusts-expelled.md) | There is nothing to assert, since no command or knowledge exists that could be right |
+| [false-word](bugs/false-word.md), [no-key-rotation](bugs/no-key-rotation.md) | There is nothing to assert, since no command or knowledge exists that could be right |
 | [console-small-faults](bugs/console-small-faults.md), [page-faults-left](bugs/page-faults-left.md) | It needs a browser, and no script has been written |
-| [move-drops-acknowledged-upload](bugs/move-drops-acknowledged-upload.md), [snapshots-unlisted](bugs/snapshots-unlisted.md), [export-after-rollback-loses-firmware](bugs/export-after-rollback-loses-firmware.md), [late-order-gaps](bugs/late-order-gaps.md), [revoked-admin-signs-loss](bugs/revoked-admin-signs-loss.md), [helpdesk-removes-user](bugs/helpdesk-removes-user.md), [revocation-misses-cut-off-site](bugs/revocation-misses-cut-off-site.md), [new-user-gets-former-users-seed](bugs/new-user-gets-former-users-seed.md), [clock-ahead-forgets-tokens](bugs/clock-ahead-forgets-tokens.md), [qemu-reaches-other-desktops](bugs/qemu-reaches-other-desktops.md), [boot-loop-shown-running](bugs/boot-loop-shown-running.md), [wrong-mtu-reboots](bugs/wrong-mtu-reboots.md) | It is what a fix has left, and the test of that fix does not reach it. One could be written |
+| [move-drops-acknowledged-upload](bugs/move-drops-acknowledged-upload.md), [snapshots-unlisted](bugs/snapshots-unlisted.md), [export-after-rollback-loses-firmware](bugs/export-after-rollback-loses-firmware.md), [late-order-gaps](bugs/late-order-gaps.md), [revoked-admin-signs-loss](bugs/revoked-admin-signs-loss.md), [helpdesk-removes-user](bugs/helpdesk-removes-user.md), [restore-boots-half-arrived](bugs/restore-boots-half-arrived.md), [new-user-gets-former-users-seed](bugs/new-user-gets-former-users-seed.md), [clock-ahead-forgets-tokens](bugs/clock-ahead-forgets-tokens.md), [qemu-reaches-other-desktops](bugs/qemu-reaches-other-desktops.md), [boot-loop-shown-running](bugs/boot-loop-shown-running.md), [wrong-mtu-reboots](bugs/wrong-mtu-reboots.md) | It is what a fix has left, and the test of that fix does not reach it. One could be written |
 | [new-user-removes-before-create](bugs/new-user-removes-before-create.md), [loose-words](bugs/loose-words.md) | It needs real nodes, and none has been written |
 
 [KVM is allowed, and has never been run](bugs/kvm-unguarded.md). No machine that runs the tests has it.
@@ -59,7 +59,4 @@ These were also only read, or seen once in passing.
 - Nodes with different versions of OVMF may change PCR 0 at a failover, and a TPM's state need not load in an older libtpms.
 - Two restores may mislead [new witnesses](witnesses.md), and late entries of a reused term may [wedge a voter](bugs/late-entries-wedge-voter.md).
 - A lab run on other machines does not read their logs for missed writes.
-
-No tester has tried the fixes that followed 77613513. Readers of them left this one, which is not confirmed.
-
-- [A swapped disk](bugs/swapped-disk-boots-unnoticed.md) may still go unnoticed if the substitute's daemon restarts between being listed and its next logbook entry. That takes two disks that are put back unannounced, which is outside the assumptions.
+- Rule D12, on [mixtures](mixtures.md), has no model.

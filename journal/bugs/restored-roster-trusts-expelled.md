@@ -12,6 +12,6 @@
 
 **Cost.** After a restore, one silent site keeps operators out until it is declared lost, or somebody [answers for a credential at the machine](restored-site-obeys-revoked-admin.md). It holds the site's desktops already. After a power cut, a silent site delays openings by 2 s, once.
 
-**What is left.** If every other site of the restored roster has been expelled, nobody is left who knows, and nothing tells that from a restore with no expulsion.
+**What is left.** If every other site of the restored roster has been expelled, nobody is left who knows, and nothing tells that from a restore with no expulsion. And a restore that leaves no sign passes for a power cut, so half of the sites will do if the rest are silent. `TestASiteThatMayHaveBeenExpelledWholeConfirmsNoRosterAfterAnUnannouncedRestore` shows that.
 
 **Tests.** `TestASiteThatMayHaveBeenExpelledWholeConfirmsNoRoster`, `TestOneNodeThatMayHaveBeenExpelledConfirmsNoRoster` and `TestASlowerSiteIsHeardOutAfterAPowerCut`.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
+	"github.com/driftdesk/driftdesk/internal/lab/openbug"
 )
 
 // answeredBy returns the keeper of a/1, which hears only from those nodes.
@@ -116,4 +117,19 @@ func TestADoubtOutlastsItsDaemonAndADamagedRecordBeginsOne(t *testing.T) {
 	require.NoError(t, os.WriteFile(k.contacts.path, []byte(`{"Restart": 7, "Sites": {"b`), 0o600))
 	requireDoubt(7, true, true)
 	require.ErrorIs(t, k.Refresh(t.Context(), []cluster.Site{"b"}), ErrUncompared)
+}
+
+func TestASiteThatMayHaveBeenExpelledWholeConfirmsNoRosterAfterAnUnannouncedRestore(t *testing.T) {
+	err := answeredBy(t, &[]cluster.Node{"b/1", "b/2", "b/3"}).Compare(t.Context(), []cluster.Site{"b", "c"}, false)
+	openbug.Shows(t, "restored-roster-trusts-expelled", func(t openbug.T) { require.ErrorIs(t, err, ErrUncompared) })
+}
+
+func TestARosterIsNotRecentAMinuteIntoACut(t *testing.T) {
+	k, sites := answeredBy(t, new([]cluster.Node)), []cluster.Site{"b", "c", "d"}
+	synctest.Test(t, func(t *testing.T) {
+		require.NoError(t, k.Refresh(t.Context(), sites))
+		time.Sleep(time.Minute)
+		err := k.Refresh(t.Context(), sites)
+		openbug.Shows(t, "revocation-misses-cut-off-site", func(t openbug.T) { require.ErrorIs(t, err, ErrUncompared) })
+	})
 }
