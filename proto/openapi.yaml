@@ -5987,6 +5987,10 @@ components:
             type: string
           title: hosted_ids
           description: The IDs of those of the named desktops that the node hosts.
+        drained:
+          type: boolean
+          title: drained
+          description: The node's site is drained, so it may be closed next.
       title: ListHoldingsResponse
       additionalProperties: false
     driftdesk.v1.ListImagesRequest:

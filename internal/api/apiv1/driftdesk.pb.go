@@ -14670,7 +14670,9 @@ type ListHoldingsResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Holdings []*Holdings            `protobuf:"bytes,1,rep,name=holdings,proto3" json:"holdings,omitempty"`
 	// The IDs of those of the named desktops that the node hosts.
-	HostedIds     []string `protobuf:"bytes,2,rep,name=hosted_ids,json=hostedIds,proto3" json:"hosted_ids,omitempty"`
+	HostedIds []string `protobuf:"bytes,2,rep,name=hosted_ids,json=hostedIds,proto3" json:"hosted_ids,omitempty"`
+	// The node's site is drained, so it may be closed next.
+	Drained       bool `protobuf:"varint,3,opt,name=drained,proto3" json:"drained,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -14717,6 +14719,13 @@ func (x *ListHoldingsResponse) GetHostedIds() []string {
 		return x.HostedIds
 	}
 	return nil
+}
+
+func (x *ListHoldingsResponse) GetDrained() bool {
+	if x != nil {
+		return x.Drained
+	}
+	return false
 }
 
 // A node's copies of one desktop's snapshots.
@@ -20275,11 +20284,12 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"\x12\n" +
 	"\x10EndDrainResponse\"1\n" +
 	"\x13ListHoldingsRequest\x12\x1a\n" +
-	"\bdesktops\x18\x01 \x03(\tR\bdesktops\"i\n" +
+	"\bdesktops\x18\x01 \x03(\tR\bdesktops\"\x83\x01\n" +
 	"\x14ListHoldingsResponse\x122\n" +
 	"\bholdings\x18\x01 \x03(\v2\x16.driftdesk.v1.HoldingsR\bholdings\x12\x1d\n" +
 	"\n" +
-	"hosted_ids\x18\x02 \x03(\tR\thostedIds\"\xd6\x01\n" +
+	"hosted_ids\x18\x02 \x03(\tR\thostedIds\x12\x18\n" +
+	"\adrained\x18\x03 \x01(\bR\adrained\"\xd6\x01\n" +
 	"\bHoldings\x12\x18\n" +
 	"\adesktop\x18\x01 \x01(\tR\adesktop\x12\x1d\n" +
 	"\n" +

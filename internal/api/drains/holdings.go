@@ -32,6 +32,7 @@ func (s *Drainer) ListHoldings(_ context.Context, q *apiv1.ListHoldingsRequest) 
 	answer := new(apiv1.ListHoldingsResponse)
 	s.Site.Do(func() {
 		held, whole = s.Site.Agent.Snapshots().Holdings(q.GetDesktops())
+		answer.Drained = s.Site.Agent.State().Draining(ledger.WholeSite)
 		for _, name := range q.GetDesktops() {
 			if d := s.Site.Agent.State().Desktop(name); d.HostedBy(s.Site.Agent.Self()) {
 				answer.HostedIds = append(answer.HostedIds, d.Spec.ID)
@@ -59,6 +60,8 @@ type stocktaking struct {
 	heard  []cluster.Node
 	silent []cluster.Node
 	older  []cluster.Node // which cannot say, before protocol version 7
+
+	drained []cluster.Site
 }
 
 type askHoldings func(context.Context, cluster.Node, *apiv1.ListHoldingsRequest) (*apiv1.ListHoldingsResponse, error)
@@ -82,6 +85,9 @@ func takeStock(ctx context.Context, nodes []cluster.Node, desktops []string, ask
 
 func (st *stocktaking) add(node cluster.Node, answer *apiv1.ListHoldingsResponse) {
 	st.heard = append(st.heard, node)
+	if answer.GetDrained() {
+		st.drained = append(st.drained, node.Site())
+	}
 	for _, id := range answer.GetHostedIds() {
 		st.hosts[id] = node.Site()
 	}
@@ -92,6 +98,11 @@ func (st *stocktaking) add(node cluster.Node, answer *apiv1.ListHoldingsResponse
 			})
 		}
 	}
+}
+
+// staying leaves out what drained sites hold, or two of them would each count on the other.
+func (st *stocktaking) staying() []inventory.Holding {
+	return slices.DeleteFunc(slices.Clone(st.held), func(h inventory.Holding) bool { return slices.Contains(st.drained, h.Node.Site()) })
 }
 
 // unknown returns the sites whose holdings no wait may ever show.
@@ -146,7 +157,7 @@ func weighHoldings(ctx context.Context, ours, up, others []cluster.Node, ask ask
 	}
 	there := takeStock(ctx, others, slices.Compact(desktops), ask)
 	unknown, scheduled := there.unknown(), map[string]bool{}
-	for _, h := range inventory.Lost(here.held, there.held) {
+	for _, h := range inventory.Lost(here.held, there.staying()) {
 		name := prose.Either(h.Name == "", "the deletions of "+h.Desktop, h.Desktop+"@"+h.Name)
 		switch host, hosted := there.hosts[h.DesktopID]; {
 		case !h.Lasting && scheduled[h.Desktop]:

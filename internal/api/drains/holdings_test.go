@@ -31,12 +31,15 @@ func TestASitesDrainWaitsForWhatOthersLackAndNamesWhatTheyMay(t *testing.T) {
 	ours, others := nodes{"a/1", "a/2", "a/3"}, nodes{"b/1", "b/2", "b/3", "c/1"}
 	for name, c := range map[string]struct {
 		holders, damaged, silent, older nodes
+		drained                         nodes
 		scheduled, hostless             bool
 		waits, caution                  string
 	}{
 		"two others have it":       {holders: nodes{"b/1", "c/1"}},
 		"one other has it":         {holders: nodes{"b/1"}, waits: "being copied.*ann@kept"},
 		"a copy is damaged":        {holders: nodes{"b/1", "b/2"}, damaged: nodes{"b/2"}, waits: "ann@kept"},
+		"the others are drained":   {holders: others, drained: nodes{"b/2"}, waits: "ann@kept"},
+		"a third site is drained":  {holders: others, drained: nodes{"c/1"}},
 		"it is scheduled":          {scheduled: true, caution: "scheduled snapshots.*ann"},
 		"a third site is silent":   {silent: nodes{"c/1"}, waits: "ann@kept"},
 		"a peer is silent":         {silent: nodes{"b/3"}, waits: "ann@kept"},
@@ -47,7 +50,7 @@ func TestASitesDrainWaitsForWhatOthersLackAndNamesWhatTheyMay(t *testing.T) {
 		"a node here is down":      {holders: others, silent: nodes{"a/3"}, caution: "have not said.*a/3"},
 	} {
 		drain, _ := weighHoldings(t.Context(), ours, ours[:2], others, func(_ context.Context, node cluster.Node, _ *apiv1.ListHoldingsRequest) (*apiv1.ListHoldingsResponse, error) {
-			answer := new(apiv1.ListHoldingsResponse)
+			answer := &apiv1.ListHoldingsResponse{Drained: slices.Contains(c.drained, node)}
 			switch {
 			case slices.Contains(c.silent, node):
 				return nil, errors.New("no answer")

@@ -58,7 +58,7 @@ func (c *Catalog) Drained() []cluster.Site {
 // stranded returns the named snapshots and undos that a site's drain waits for. They go like its moves, also while copying ahead is off.
 func (c *Catalog) stranded() (ids []ID) {
 	for _, snap := range c.Snapshots {
-		staying := c.nodes(func(h Holder) bool { return !h.closing && h.sound(snap.ID) })
+		staying := c.nodes(func(h Holder) bool { return !h.closing && !h.drained && h.sound(snap.ID) })
 		if snap.Kind != Scheduled && len(staying) < inventory.SafeCopies && slices.ContainsFunc(c.Holders, func(h Holder) bool { return h.closing && h.holds(snap.ID) }) {
 			ids = append(ids, snap.ID)
 		}
