@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/base/clock"
@@ -220,7 +221,9 @@ func (t *take) keep() {
 			_, err := draft.Commit(snap.moment(), note, t.view)
 			return err
 		}, func(err error) {
-			if t.stir(0); err != nil {
+			if t.stir(0); errors.Is(err, syscall.ENOSPC) && snap.Kind == Named {
+				err = fmt.Errorf("is on node %s, which %w: %w", t.node.Self.Node, ErrNoRoom, err)
+			} else if err != nil {
 				err = fmt.Errorf("%w: %w", ErrUnsteady, err)
 			}
 			t.end(err)

@@ -22,6 +22,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"syscall"
 
 	"github.com/driftdesk/driftdesk/internal/base/hashtree"
 	"github.com/driftdesk/driftdesk/internal/base/page"
@@ -189,7 +190,12 @@ func (a *Archive) AmendOn(fs vfs.FS, drop []ID, note []byte) error {
 	if x.Note = note; !slices.ContainsFunc(x.Chain, func(s step) bool { return s.ID != 0 }) {
 		x.Chain, x.Files = nil, nil
 	}
-	return a.commitOn(fs, x)
+	err := a.commitOn(fs, x)
+	if errors.Is(err, syscall.ENOSPC) { // a draft that a crash ended may have filled the volume
+		a.sweep()
+		err = a.commitOn(fs, x)
+	}
+	return err
 }
 
 // Quarantine follows an error that has shown damage. The next moment will need no block of the earlier ones,
@@ -242,12 +248,35 @@ func (a *Archive) commitOn(fs vfs.FS, x index) error {
 	if len(x.Files) == 0 {
 		a.unsettled = 0
 	}
-	named := map[serial]bool{}
-	for _, s := range x.Chain {
-		named[s.Map] = true
+	a.removeUnnamed(x)
+	return nil
+}
+
+// sweep removes what changes that failed have left, and needs no room. One of them may have replaced the stored index, so that is heeded too.
+func (a *Archive) sweep() {
+	names, err := a.fs.List(a.dir)
+	if err != nil || a.removed || a.fs.SyncDir(a.dir) != nil {
+		return
 	}
-	for _, f := range x.Files {
-		named[f.Serial] = true
+	var stored index
+	if slices.Contains(names, IndexName) {
+		if body, err := a.readChecked(path.Join(a.dir, IndexName)); err != nil || wire.Decode(body, &stored) != nil {
+			return
+		}
+	}
+	a.removeUnnamed(a.index, stored)
+}
+
+// removeUnnamed spares the files of the indexes, and of open drafts.
+func (a *Archive) removeUnnamed(indexes ...index) {
+	named := map[serial]bool{}
+	for _, x := range indexes {
+		for _, s := range x.Chain {
+			named[s.Map] = true
+		}
+		for _, f := range x.Files {
+			named[f.Serial] = true
+		}
 	}
 	for _, d := range a.drafts {
 		for _, f := range d.files {
@@ -260,7 +289,6 @@ func (a *Archive) commitOn(fs vfs.FS, x index) error {
 			_ = a.fs.Remove(path.Join(a.dir, name)) // or the next change does
 		}
 	}
-	return nil
 }
 
 func (a *Archive) ensureDir() error {

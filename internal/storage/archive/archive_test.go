@@ -336,3 +336,49 @@ func TestAnArchiveOnAVolumeOfItsOwnCopiesWhatItCannotLink(t *testing.T) {
 		r.check()
 	}
 }
+
+func TestADraftThatDoesNotFitLeavesRoomForADeletion(t *testing.T) {
+	for _, crashed := range []bool{false, true} {
+		mem := memfs.New()
+		fs := &crampedFS{mem, func() bool { return false }}
+		mem.SetHook(func(op memfs.Op, _ string) error {
+			if op == memfs.OpLink {
+				return syscall.EXDEV
+			}
+			return nil
+		})
+		r := newRig(t, fs, "/d", 24, 1)
+		r.write(r.block(1))
+		first, err := r.take(func() {})
+		require.NoError(t, err)
+		r.write(r.block(2))
+		_, err = r.take(func() {})
+		require.NoError(t, err)
+		r.write(r.block(3))
+
+		files := func() int {
+			names, err := mem.List("/d/history")
+			require.NoError(t, err)
+			return len(names)
+		}
+		before := files()
+		fs.full = func() bool { return files() > before }
+		view, err := r.store.View()
+		require.NoError(t, err)
+		d := r.archive.Begin(view.Tree.Clone())
+		_, err = d.Commit(Moment{ID: 2}, nil, view)
+		view.Close()
+		require.ErrorIs(t, err, syscall.ENOSPC)
+		require.Greater(t, files(), before)
+		if crashed {
+			r.archive, err = Open(fs, "/d/history", "/d/disk")
+			require.NoError(t, err)
+		} else {
+			d.Close()
+			require.Equal(t, before, files())
+		}
+		delete(r.moments, first)
+		require.NoError(t, r.archive.Amend([]ID{first}, nil))
+		r.check()
+	}
+}

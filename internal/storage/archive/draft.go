@@ -16,6 +16,7 @@ type Draft struct {
 	packer
 	tree  *hashtree.Tree
 	found map[page.Number]extent
+	kept  bool // by the index
 }
 
 // Begin starts a moment with the hashes of a tree, which becomes the archive's. The caller closes it.
@@ -27,11 +28,14 @@ func (a *Archive) Begin(tree *hashtree.Tree) *Draft {
 	return d
 }
 
-// Close leaves whatever has not been committed for the archive's next change to remove.
+// Close removes whatever has not been committed, since that may have filled the volume.
 func (d *Draft) Close() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.drafts = slices.DeleteFunc(d.drafts, func(other *Draft) bool { return other == d })
+	if !d.kept && len(d.files) > 0 {
+		d.sweep()
+	}
 }
 
 // Put supplies blocks that Commit has asked for, and checks each against its hash.
@@ -81,7 +85,7 @@ func (d *Draft) Commit(m Moment, note []byte, view *store.View) (lacking []page.
 	if err := d.commit(x); err != nil {
 		return nil, err
 	}
-	if d.tip, d.afresh = d.tree.Clone(), false; view != nil {
+	if d.tip, d.afresh, d.kept = d.tree.Clone(), false, true; view != nil {
 		d.tip.Share(view.Tree)
 	}
 	return nil, nil
