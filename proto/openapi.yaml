@@ -7036,7 +7036,7 @@ components:
         again:
           type: boolean
           title: again
-          description: 'Only in the first message: an earlier stream had the disk open. A desktop that has fallen asleep by itself since is woken.'
+          description: 'Only in the first message: an earlier stream had the disk open. A desktop that has fallen asleep since is woken.'
         seen:
           type: string
           title: seen

@@ -10,4 +10,4 @@
 
 **Cost.** An event `disk.open` at each move of a served desktop.
 
-**Test.** `TestAnIdleDiskConnectsAgainUnlessAnotherHasTakenItsPlace` and `TestOnlyASleepThatNobodyOrderedIsUnasked`.
+**Test.** `TestAnIdleDiskConnectsAgainUnlessAnotherHasTakenItsPlace` and `TestAClientThatComesBackToItsDiskWakesADesktopThatWasOrderedToSleep`.

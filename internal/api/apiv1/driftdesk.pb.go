@@ -13173,7 +13173,7 @@ type OpenDiskRequest struct {
 	Data []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
 	// Only in the first message: the last that an earlier stream gave. A disk that has lost that write is refused.
 	Bookmark string `protobuf:"bytes,3,opt,name=bookmark,proto3" json:"bookmark,omitempty"`
-	// Only in the first message: an earlier stream had the disk open. A desktop that has fallen asleep by itself since is woken.
+	// Only in the first message: an earlier stream had the disk open. A desktop that has fallen asleep since is woken.
 	Again bool `protobuf:"varint,504,opt,name=again,proto3" json:"again,omitempty"`
 	// Only in the first message. It holds until the desktop is deleted or recovered.
 	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`

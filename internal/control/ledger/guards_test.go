@@ -148,11 +148,3 @@ func TestALateWordOnARestoreDoesNotReplaceALaterOne(t *testing.T) {
 	require.NoError(t, f.give(word(true)))
 	require.ErrorIs(t, f.give(late), ErrOvertaken)
 }
-
-func TestOnlyASleepThatNobodyOrderedIsUnasked(t *testing.T) {
-	f := sleeping(t).upgraded()
-	opened := f.look(Barrier{}).Seen
-	require.True(t, f.ann().SleptUnasked(opened))
-	require.NoError(t, f.give(f.look(Sleep{Name: "ann"})))
-	require.False(t, f.ann().SleptUnasked(opened))
-}

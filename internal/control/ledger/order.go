@@ -242,8 +242,3 @@ func (t *txn) revocationMark(d *Desktop) mark {
 func (h *History) Handled(since *Seen) (powered, refitted bool) {
 	return h.Marks[aspectPower].acted(since), h.Marks[aspectHardware].acted(since)
 }
-
-// SleptUnasked reports whether the desktop has a save or is making one, though no order has touched its power since it was seen.
-func (d *Desktop) SleptUnasked(since *Seen) bool {
-	return since != nil && d.ErrIfAsleep() != nil && d.Marks[aspectPower].Revision <= since.Revision
-}

@@ -3,6 +3,8 @@
 package e2e
 
 import (
+	"context"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,8 +16,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/driftdesk/driftdesk/internal/api/apiv1"
+	"github.com/driftdesk/driftdesk/internal/api/client"
+	"github.com/driftdesk/driftdesk/internal/api/tunnel"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/inventory"
+	"github.com/driftdesk/driftdesk/internal/guest/nbd"
 	"github.com/driftdesk/driftdesk/internal/lab/testbed"
 )
 
@@ -101,6 +106,20 @@ func TestADesktopWhoseDiskIsServedIsNotPutToSleep(t *testing.T) {
 	require.Contains(t, w.fails(refused, "desktop", "sleep", "alice"), "its disk is served")
 	m.scribble()
 	m.compare()
+}
+
+func TestAClientThatComesBackToItsDiskWakesADesktopThatWasOrderedToSleep(t *testing.T) {
+	w := twoSites(t)
+	w.idle("alice")
+	q := &apiv1.OpenDiskRequest{Name: "alice"}
+	require.NoError(t, client.Bind(w.soon(), w.api, q))
+	w.must("desktop", "sleep", "alice")
+	_, err := w.api.Disk(w.soon(), "alice")
+	require.ErrorContains(t, err, "is asleep", "a new client wakes nothing")
+	q.Again = true
+	device, err := nbd.Connect(w.soon(), func(ctx context.Context) (net.Conn, error) { return tunnel.Dial(ctx, w.api, q, func(string) {}) }, "")
+	require.NoError(t, err)
+	device.Close()
 }
 
 func TestANodeIsEmptiedAndRemovedWhileAnotherSiteIsSilent(t *testing.T) {
