@@ -7032,11 +7032,9 @@ components:
         bookmark:
           type: string
           title: bookmark
-          description: 'Only in the first message: the last that an earlier stream gave. A disk that has lost that write is refused.'
-        again:
-          type: boolean
-          title: again
-          description: 'Only in the first message: an earlier stream had the disk open. A desktop that has fallen asleep since is woken.'
+          description: |-
+            Only in the first message: the last that an earlier stream gave. A disk that has lost that write is refused.
+             With one, a desktop that has fallen asleep since is woken.
         seen:
           type: string
           title: seen

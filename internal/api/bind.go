@@ -18,6 +18,9 @@ const bindWithin = 3 * time.Second
 
 // bind binds an order whose sender has not, to its subject as that is when the call comes.
 func (s *server) bind(ctx context.Context, q client.Order) error {
+	if auth.CallerOf(ctx).Seals(q, "seen") { // as a command does whose release had no such field
+		return nil
+	}
 	began := time.Now()
 	if err := client.Bind(ctx, s, q); err != nil {
 		return err

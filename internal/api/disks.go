@@ -123,7 +123,7 @@ func (s *server) attach(ctx context.Context, q *apiv1.OpenDiskRequest, conn tunn
 	if v.Discontinued(seen) || v.Presence == ledger.Resident && v.Lacks(written) { // its client may have cached blocks that a recovery has undone
 		return fmt.Errorf("desktop %s %w: it has been restored, recovered or rolled back since its disk was opened", name, ledger.ErrOvertaken)
 	}
-	if q.GetAgain() && v.ErrIfAsleep() != nil { // as while its client was cut off, or between two hosts
+	if q.GetBookmark() != "" && v.ErrIfAsleep() != nil { // as while its client was cut off, or between two hosts
 		if !v.Waking() {
 			err = s.local.Commit(ctx, ledger.Rouse{Name: name, Why: "for a client of its disk"})
 		}

@@ -13172,9 +13172,8 @@ type OpenDiskRequest struct {
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Data []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
 	// Only in the first message: the last that an earlier stream gave. A disk that has lost that write is refused.
+	// With one, a desktop that has fallen asleep since is woken.
 	Bookmark string `protobuf:"bytes,3,opt,name=bookmark,proto3" json:"bookmark,omitempty"`
-	// Only in the first message: an earlier stream had the disk open. A desktop that has fallen asleep since is woken.
-	Again bool `protobuf:"varint,504,opt,name=again,proto3" json:"again,omitempty"`
 	// Only in the first message. It holds until the desktop is deleted or recovered.
 	Seen          string `protobuf:"bytes,15,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -13230,13 +13229,6 @@ func (x *OpenDiskRequest) GetBookmark() string {
 		return x.Bookmark
 	}
 	return ""
-}
-
-func (x *OpenDiskRequest) GetAgain() bool {
-	if x != nil {
-		return x.Again
-	}
-	return false
 }
 
 func (x *OpenDiskRequest) GetSeen() string {
@@ -20164,12 +20156,11 @@ const file_driftdesk_v1_driftdesk_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x18\n" +
 	"\acontent\x18\x04 \x01(\tR\acontent\x12#\n" +
-	"\rsince_content\x18\x05 \x01(\tR\fsinceContent\"\x80\x01\n" +
+	"\rsince_content\x18\x05 \x01(\tR\fsinceContent\"i\n" +
 	"\x0fOpenDiskRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1a\n" +
-	"\bbookmark\x18\x03 \x01(\tR\bbookmark\x12\x15\n" +
-	"\x05again\x18\xf8\x03 \x01(\bR\x05again\x12\x12\n" +
+	"\bbookmark\x18\x03 \x01(\tR\bbookmark\x12\x12\n" +
 	"\x04seen\x18\x0f \x01(\tR\x04seen\"B\n" +
 	"\x10OpenDiskResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1a\n" +

@@ -72,6 +72,12 @@ func (c Caller) checkRequest(procedure string, request proto.Message) error {
 	return nil
 }
 
+// Seals reports whether the caller has signed this very request, and left a field of it for no node to fill in.
+func (c Caller) Seals(request proto.Message, field string) bool {
+	return c.signed != nil && !slices.Contains(c.signed.Blank, field) && digest.Matches(request, c.signed.Digest, c.signed.Blank) &&
+		path.Base(c.signed.Procedure)+"Request" == string(proto.MessageName(request).Name())
+}
+
 func (c Caller) allowsPart(procedure string, request proto.Message) bool {
 	if procedure == apiv1.DriftdeskServiceStackImageProcedure && !c.Fetch {
 		return false

@@ -58,6 +58,17 @@ func TestASignatureCoversItsOwnRequestAndForANodeItsParts(t *testing.T) {
 	}
 }
 
+func TestOnlyAFieldThatTheSignerLeftBlankMayBeFilledIn(t *testing.T) {
+	q := new(apiv1.ConfirmRestoreRequest)
+	call := &pki.Call{Procedure: apiv1.DriftdeskServiceConfirmRestoreProcedure}
+	call.Digest, call.Blank = digest.Of(q)
+	require.False(t, Caller{}.Seals(q, "seen"))
+	require.False(t, Caller{signed: call}.Seals(q, "seen"))
+	call.Blank = nil // as from 9656ac03
+	require.True(t, Caller{signed: call}.Seals(q, "seen"))
+	require.False(t, Caller{signed: call}.Seals(new(apiv1.StopDesktopRequest), "seen"), "a node's own words")
+}
+
 // A lateNode checks signatures as if they had been made an hour earlier.
 type lateNode struct {
 	apiv1.UnimplementedDriftdeskServiceHandler

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -47,9 +48,11 @@ func (c *Client) Disk(ctx context.Context, desktop string) (*nbd.Client, error) 
 	}
 	var written atomic.Value
 	device, err := nbd.Connect(ctx, func(ctx context.Context) (net.Conn, error) {
-		first := &apiv1.OpenDiskRequest{Name: desktop, Seen: q.GetSeen(), Again: opened.Load() != nil}
+		first := &apiv1.OpenDiskRequest{Name: desktop, Seen: q.GetSeen()}
 		replaced.Store(false)
-		first.Bookmark, _ = written.Load().(string)
+		if first.Bookmark, _ = written.Load().(string); opened.Load() != nil {
+			first.Bookmark = cmp.Or(first.GetBookmark(), blankBookmark)
+		}
 		conn, err := tunnel.Dial(ctx, c, first, func(bookmark string) { written.Store(bookmark) })
 		if err != nil {
 			return nil, judge(err)
@@ -61,6 +64,9 @@ func (c *Client) Disk(ctx context.Context, desktop string) (*nbd.Client, error) 
 	}
 	return device, err
 }
+
+// blankBookmark names no write, and tells the host that the disk has been open. A node of version 6 would drop a field for that, and so break the signature.
+const blankBookmark = "0.0.0.0"
 
 // redialIdleEvery is below the shortest time after which a desktop sleeps.
 const redialIdleEvery = time.Second / 2

@@ -43,7 +43,7 @@ func Dial(ctx context.Context, api apiv1.DriftdeskServiceClient, q *apiv1.OpenDi
 		},
 	}
 	// EOF means that the stream has ended, and that Receive has the reason.
-	if err := stream.Send(&apiv1.OpenDiskRequest{Name: q.GetName(), Seen: q.GetSeen(), Bookmark: q.GetBookmark(), Again: q.GetAgain()}); err != nil && !errors.Is(err, io.EOF) {
+	if err := stream.Send(&apiv1.OpenDiskRequest{Name: q.GetName(), Seen: q.GetSeen(), Bookmark: q.GetBookmark()}); err != nil && !errors.Is(err, io.EOF) {
 		c.Close()
 		return nil, err
 	}

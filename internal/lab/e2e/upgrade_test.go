@@ -149,6 +149,18 @@ func TestAnUpgradeWithholdsNothingThatTheLastReleaseHas(t *testing.T) {
 	bob.open(want).compare()
 }
 
+func TestAServedDiskFollowsItsDesktopThroughNodesOfTheLastRelease(t *testing.T) {
+	w, _ := onOldBinary(t, lastReleaseBinary(t))
+	bob := w.idle("bob")
+	disk, err := w.at("west/1").Disk(w.soon(), "bob") // whose calls are this release's
+	require.NoError(t, err)
+	defer disk.Close()
+	for _, to := range []cluster.Site{south, north} {
+		move(bob, to)
+		require.NoError(t, disk.WriteAt(w.soon(), make([]byte, 4096), 0))
+	}
+}
+
 // West is upgraded, and north is held back by its last node. So the others there get what only the new release makes.
 func TestADesktopMovesInsideASiteOfTwoReleases(t *testing.T) {
 	w, install := onOldBinary(t, lastReleaseBinary(t))
