@@ -65,6 +65,7 @@ func (c Caller) Invitation() string { return c.token }
 
 // OnBehalf returns the context and the client with which to pass the call on to a node.
 func (c Caller) OnBehalf(ctx context.Context, peers *client.Transport, node cluster.Node, address string) (context.Context, apiv1.DriftdeskServiceClient) {
+	ctx = client.Sealing(ctx, func(q client.Order) bool { return c.Seals(q, "seen") })
 	return client.OnBehalf(ctx, c.signature), peers.Client(c.token, node, address)
 }
 

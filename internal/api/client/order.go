@@ -122,11 +122,18 @@ func PlanShown(err error) []string {
 // Cluster tells the client's cluster from others.
 func (c *Client) Cluster() string { return c.route.transport.authority.Fingerprint().String() }
 
+type sealedKey struct{}
+
+// Sealing returns a context in which the orders that match are sent as they are, since binding them would break a signature.
+func Sealing(ctx context.Context, sealed func(Order) bool) context.Context {
+	return context.WithValue(ctx, sealedKey{}, sealed)
+}
+
 // bindUnary binds an order once for all its repeats. The caller's message stays as it was, so sending that again is a new order.
 func (c *Client) bindUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		order, ok := request.Any().(Order)
-		if !ok || order.GetSeen() != "" {
+		if sealed, _ := ctx.Value(sealedKey{}).(func(Order) bool); !ok || order.GetSeen() != "" || sealed != nil && sealed(order) {
 			return next(ctx, request)
 		}
 		order = proto.CloneOf(order)
