@@ -200,10 +200,10 @@ func (h *History) cutovers() iter.Seq2[*run, *run] {
 // overtaken reports whether a hash that a run's process ended at an instant may have later processes' writes in it. Those of a site share one disk.
 func (h *History) overtaken(r *run, hashed clock.Time) bool {
 	later := func(p *process, epoch cluster.Epoch, at clock.Time) bool {
-		return p != r.process && epoch > r.start.Epoch && at <= hashed
+		return p != r.process && p.node.Site() == r.node.Site() && epoch > r.start.Epoch && at <= hashed
 	}
 	return slices.ContainsFunc(h.runs, func(next *run) bool {
-		return next.node.Site() == r.node.Site() && later(next.process, next.start.Epoch, next.start.At)
+		return later(next.process, next.start.Epoch, next.start.At)
 	}) && slices.ContainsFunc(h.requests, func(w *request) bool { return w.Write && later(w.by, w.epoch, w.sent) })
 }
 

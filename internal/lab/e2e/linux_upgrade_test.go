@@ -60,6 +60,8 @@ func TestAVirtualMachineHasAllItsDevicesThroughoutAnUpgrade(t *testing.T) {
 	for _, node := range append(w.Nodes(north), w.Nodes(west)...) {
 		w.restart(node)
 	}
+	w.upgraded()
+	w.must("desktop", "set", "early", "--processor", "x86-64-v2")
 	move(g.desktop, south)
 	shell = reboot()
 	move(g.desktop, north)
