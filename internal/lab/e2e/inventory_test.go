@@ -20,6 +20,7 @@ import (
 	"github.com/driftdesk/driftdesk/internal/api/tunnel"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
 	"github.com/driftdesk/driftdesk/internal/control/inventory"
+	"github.com/driftdesk/driftdesk/internal/control/ledger"
 	"github.com/driftdesk/driftdesk/internal/guest/nbd"
 	"github.com/driftdesk/driftdesk/internal/lab/testbed"
 )
@@ -116,7 +117,7 @@ func TestAClientThatComesBackToItsDiskWakesADesktopThatWasOrderedToSleep(t *test
 	w.must("desktop", "sleep", "alice")
 	_, err := w.api.Disk(w.soon(), "alice")
 	require.ErrorContains(t, err, "is asleep", "a new client wakes nothing")
-	q.Again = true
+	q.Bookmark = ledger.Bookmark{}.String()
 	device, err := nbd.Connect(w.soon(), func(ctx context.Context) (net.Conn, error) { return tunnel.Dial(ctx, w.api, q, func(string) {}) }, "")
 	require.NoError(t, err)
 	device.Close()
