@@ -414,6 +414,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [clock-ahead-locks-clients-out](bugs/clock-ahead-locks-clients-out.md) | A clock that was briefly ahead locked clients out for months |
 | [clock-stands-still](bugs/clock-stands-still.md) | A node whose clock stood still runs a stale desktop |
 | [clone-has-former-hardware](bugs/clone-has-former-hardware.md) | A clone took its original's earlier hardware |
+| [clone-keeps-leavers-seed](bugs/clone-keeps-leavers-seed.md) | A clone of a desktop that release 6 had handed over kept the leaver's password |
 | [clone-of-leader-stops-ledger](bugs/clone-of-leader-stops-ledger.md) | A copy of the leader stopped its site's ledger |
 | [clone-picks-drained-site](bugs/clone-picks-drained-site.md) | `snapshot clone` was refused if it picked a node at a drained site |
 | [closed-client-loses-input](bugs/closed-client-loses-input.md) | The end of what a client wrote before it closed was dropped |
@@ -810,6 +811,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [old-folder-rolls-back-all](bugs/old-folder-rolls-back-all.md) | One data folder that was put back rolled back all three copies |
 | [old-source-waits-for-ever](bugs/old-source-waits-for-ever.md) | A move from a host of the last release into a site with a node down never ended |
 | [old-supervisor-rebooted-by-move](bugs/old-supervisor-rebooted-by-move.md) | A move could reboot a busy virtual machine that still had a process of 5ede9da |
+| [old-trust-file-admits-revoked-admin](bugs/old-trust-file-admits-revoked-admin.md) | After a restore, an old trust file let a revoked admin in |
 | [older-notes-called-newer](bugs/older-notes-called-newer.md) | A tab called its older notes the newer ones |
 | [older-site-erases-orphans](bugs/older-site-erases-orphans.md) | A create at a site of an older release erased last copies |
 | [older-site-shuts-keys-out](bugs/older-site-shuts-keys-out.md) | A site of 044f7a6 could join an upgraded cluster, and refused its keys |
@@ -960,6 +962,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [revocation-recorded-twice](bugs/revocation-recorded-twice.md) | `events` showed one `token revoke` twice at each site |
 | [revocation-sent-to-dead-node](bugs/revocation-sent-to-dead-node.md) | A revocation was sent to a dead node five times running |
 | [revocation-with-desktop-revision-does-nothing](bugs/revocation-with-desktop-revision-does-nothing.md) | A revocation with a desktop's revision succeeded and revoked nothing |
+| [revoked-admin-acts-in-long-cut](bugs/revoked-admin-acts-in-long-cut.md) | In a long cut, a revoked admin removed a user and wrote to an open disk |
 | [revoked-admin-signs-loss](bugs/revoked-admin-signs-loss.md) | A revoked admin's key could still sign the loss of a site |
 | [revoked-console-paste-runs-on](bugs/revoked-console-paste-runs-on.md) | A revoked user's paste went on into the console |
 | [revoked-port-input-runs-later](bugs/revoked-port-input-runs-later.md) | A revoked user's input to a port ran long after the revocation |

@@ -23,7 +23,7 @@ Somebody at the machine can answer for a credential in each case.
 - **Any one other site is enough.** Two sites that are cut off together would then obey a revoked admin for a week. Half is the least that two sides of a cut cannot both exceed.
 - **Sparing the signers' own site,** where revocations are made, would let the first of two sites declare the other lost with no login. But the key can be restored elsewhere, which is just what is done when that site is cut off, and it is the one site at which a revoked admin can issue lasting credentials.
 - **A list of dangerous calls** would miss the next one. The list is of the harmless ones, and a test names them all.
-- **A file that answers for good** would let in an admin who was revoked between two cuts. So it counts only if it is newer than the last contact.
+- **A file that answers for good** would let in an admin who was revoked between two cuts. So it counts only if it is newer than the last contact. That date goes back with a backup, so a daemon also [removes such files as it starts](bugs/old-trust-file-admits-revoked-admin.md).
 
 Two minutes outlast a router's reboot, and are about the time that it takes to notice that `operator revoke` has exited with 4.
 

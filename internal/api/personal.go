@@ -23,6 +23,19 @@ func specFor(spec ledger.Spec, of, to ledger.Tenant, merges ledger.Merges) ledge
 	return spec
 }
 
+// vouchedSpec returns a snapshot's spec without personal settings that name no owner and may be those of another than its tenant.
+// A desktop that was handed over before protocol version 7 can have such, and only its own site's record tells.
+func vouchedSpec(spec ledger.Spec, of ledger.Tenant, d *ledger.Desktop) ledger.Spec {
+	known := d.Presence == ledger.Resident && d.Spec.ID == spec.ID
+	stranger := func(t ledger.Tenant) bool {
+		return t.User != "" && !t.Is(of.User, of.Generation) && (!d.WasTenant(t) || !d.WasTenant(of))
+	}
+	if len(spec.Owners()) == 0 && (!known || stranger(d.Tenant()) || stranger(d.Predecessor)) {
+		spec.Args = spec.Impersonal()
+	}
+	return spec
+}
+
 // droppedNotice tells of the personal settings that an assignment has taken from a desktop, if any.
 func droppedNotice(before, after *ledger.Desktop) string {
 	if before.Spec.Args == before.Spec.Impersonal() || after.Spec.Args != after.Spec.Impersonal() {

@@ -52,6 +52,29 @@ func TestACopyTakesPersonalSettingsOnlyToTheirOwner(t *testing.T) {
 	}
 }
 
+func TestACloneTakesSettingsThatNameNoOwnerOnlyIfNobodyElseHasHadTheDesktop(t *testing.T) {
+	ann, bob := ledger.Tenant{User: "ann", Generation: 1000}, ledger.Tenant{User: "bob", Generation: 1000}
+	unnamed, bobs := qemu.Settings{UserData: "#!secret"}.Args(), qemu.Settings{UserData: "#!secret", Owner: "bob"}.Args()
+	for name, c := range map[string]struct {
+		args             string
+		user, before     ledger.Tenant
+		elsewhere, takes bool
+	}{
+		"its only user":            {args: unnamed, user: bob, takes: true},
+		"taken from its only user": {args: unnamed, before: bob, takes: true},
+		"handed over":              {args: unnamed, user: bob, before: ann},
+		"handed on":                {args: unnamed, user: ann, before: bob},
+		"at another site":          {args: unnamed, user: bob, elsewhere: true},
+		"with their owner's name":  {args: bobs, user: bob, before: ann, elsewhere: true, takes: true},
+	} {
+		d := &ledger.Desktop{Spec: ledger.Spec{ID: "pc", Args: c.args}}
+		if d.User, d.Generation, d.Predecessor = c.user.User, c.user.Generation, c.before; !c.elsewhere {
+			d.Presence = ledger.Resident
+		}
+		require.Equal(t, c.takes, vouchedSpec(d.Spec, bob, d).Args == c.args, name)
+	}
+}
+
 func TestNewKeysAreThePresentUsersAndMakeANewInstance(t *testing.T) {
 	s := qemu.Settings{UserData: "#!anns"}
 	d, q := &ledger.Desktop{Spec: ledger.Spec{Args: s.Args()}}, &apiv1.SetHardwareRequest{SshKeys: new(somebodysKey)}

@@ -43,7 +43,7 @@ func (s *server) RevokeTokens(ctx context.Context, q *apiv1.RevokeTokensRequest)
 func (s *server) revokeAt(ctx context.Context, sites []cluster.Site, q *apiv1.RevokeTokensRequest) (*apiv1.RevokeTokensResponse, error) {
 	ctx, began := fleet.Patiently(ctx), time.Now()
 	seen, err := revision.Parse(q.GetSeen())
-	if err = cmp.Or(field.RequireUser(q.GetUser()), err, errIfMayNotRemove(ctx, q.GetLeft())); err != nil {
+	if err = cmp.Or(field.RequireUser(q.GetUser()), err, errIfMayNotRemove(ctx, s.guard, q.GetLeft())); err != nil {
 		return nil, err
 	}
 	given := cmp.Or(seen, &revision.Revision{At: began}).At
@@ -122,12 +122,14 @@ func (s *server) revokeAt(ctx context.Context, sites []cluster.Site, q *apiv1.Re
 	return &apiv1.RevokeTokensResponse{Tokens: tokens, UnreachableSites: unreachable, Removed: removed}, clock.Sleep(ctx, time.Until(inForce))
 }
 
-// errIfMayNotRemove keeps from a helpdesk the revocation that also removes the user.
-func errIfMayNotRemove(ctx context.Context, removes bool) error {
-	if removes && !auth.CallerOf(ctx).Role.Allows(pki.Admin) {
+// errIfMayNotRemove keeps the revocation that also removes the user from a helpdesk, and from an admin who may have been revoked.
+func errIfMayNotRemove(ctx context.Context, guard *auth.Guard, removes bool) error {
+	if !removes {
+		return nil
+	} else if !auth.CallerOf(ctx).Role.Allows(pki.Admin) {
 		return fault.Errorf(connect.CodePermissionDenied, "only an admin may remove a user, and 'driftdesk token revoke' ends their tokens")
 	}
-	return nil
+	return guard.AsAdmin(ctx)
 }
 
 // mayHaveDesktop counts deleted desktops too.
@@ -163,7 +165,7 @@ func (s *server) recordAt(ctx context.Context, sites []cluster.Site, q *apiv1.Re
 
 func (s *server) RecordRevocation(ctx context.Context, q *apiv1.RecordRevocationRequest) (*apiv1.RecordRevocationResponse, error) {
 	site, err := s.fleet.ChooseSite(q.GetSite())
-	if err = cmp.Or(err, field.RequireUser(q.GetUser()), errIfMayNotRemove(ctx, q.GetSuccessor() != 0)); err != nil {
+	if err = cmp.Or(err, field.RequireUser(q.GetUser()), errIfMayNotRemove(ctx, s.guard, q.GetSuccessor() != 0)); err != nil {
 		return nil, err
 	}
 	if site != s.self.Site() {

@@ -198,7 +198,9 @@ func (s *server) specOfClone(ctx context.Context, q *apiv1.CloneSnapshotRequest,
 
 // clone makes the snapshot a private layer, as an import would. So the new desktop is whole from its first moment, and needs nothing that is erased with the old one.
 func (s *server) clone(ctx context.Context, id string, q *apiv1.CloneSnapshotRequest, from *disk.Snapshot) error {
-	old, err := s.specOfClone(ctx, q, from.Spec, from.Tenant)
+	var old ledger.Spec
+	s.Site.Read(func(state *ledger.State) { old = vouchedSpec(from.Spec, from.Tenant, state.Desktop(q.GetSource())) })
+	old, err := s.specOfClone(ctx, q, old, from.Tenant)
 	if err != nil {
 		return err
 	}

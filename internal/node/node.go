@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/driftdesk/driftdesk/internal/api"
+	"github.com/driftdesk/driftdesk/internal/api/auth"
 	"github.com/driftdesk/driftdesk/internal/base/alarm"
 	"github.com/driftdesk/driftdesk/internal/base/clock"
 	"github.com/driftdesk/driftdesk/internal/base/cluster"
@@ -130,6 +131,9 @@ func runOnce(ctx context.Context, cfg config.Node, log *slog.Logger, hook Hook, 
 		return err
 	}
 	defer unclaim()
+	if err := auth.ForgetAnswers(cfg.RunDir); err != nil {
+		return err
+	}
 	if n.witness, err = openWitness(cfg.DataDir, cfg.RunDir); err != nil {
 		return err
 	}

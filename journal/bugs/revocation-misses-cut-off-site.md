@@ -12,6 +12,6 @@
 
 **Operators** were still obeyed until release 7, with the reason that one of them must be able to end that wait. That covers only `site recover`. A node now refuses whatever else is an admin's, and rollbacks, once it has not compared its roster with half of the sites for two minutes. A file in `run_dir` answers for one credential in one cut. [operators-in-a-cut](../operators-in-a-cut.md) has the options and the cost.
 
-**What is left.** A revoked operator has those two minutes, and keeps a disk or a connection that is already open until the site hears. A revocation that only a minority has recorded does not bind the majority, and sites of 044f7a6 are not waited for. `TestARosterIsNotRecentAMinuteIntoACut` shows the two minutes.
+**What is left.** A revoked operator has those two minutes, and keeps a connection that is already open until the site hears. A revocation that only a minority has recorded does not bind the majority, and sites of 044f7a6 are not waited for. `TestARosterIsNotRecentAMinuteIntoACut` shows the two minutes.
 
 **Tests.** `TestARevokedTokenStopsWorkingAtASiteThatIsCutOff` and `TestASiteThatIsAddedAndHasYetToAnswerShutsNoUserOut`. For operators, `TestASiteThatHearsNoOtherObeysNoRevokedAdmin`, `TestOnlyTheseOrdersAreTakenInALongCut` and `TestARosterIsRecentOnlyWhileHalfOfTheSitesHaveShownTheirs`.

@@ -37,15 +37,20 @@ func (g *Guard) unrevoked(c Caller) error {
 }
 
 // untilEnded returns a context that also ends once the caller's credential expires or is revoked, so that no stream outlasts it.
+// One that opens something also ends in a long cut, in which no revocation can be heard.
 // It then closes the request's body. It waits a moment first, so that an operator who revokes their own credential has the answer.
-func (g *Guard) untilEnded(ctx context.Context, c Caller, body io.Closer) (_ context.Context, stop func()) {
+func (g *Guard) untilEnded(ctx context.Context, c Caller, r right, body io.Closer) (_ context.Context, stop func()) {
 	const moment = time.Second
 	ctx, cancel := context.WithCancelCause(ctx)
 	var watcher sync.WaitGroup
 	watcher.Go(func() {
 		for stale := g.Members.View().Stale; clock.Pause(ctx, barredWithin, stale) == nil; {
 			stale = g.Members.View().Stale
-			if err := cmp.Or(g.unexpired(c), g.unrevoked(c), g.unbarred(c)); err != nil && clock.Sleep(ctx, moment) == nil {
+			err := cmp.Or(g.unexpired(c), g.unrevoked(c), g.unbarred(c))
+			if err == nil && r.opens {
+				err = g.inTouch(ctx, c.ID, g.doubt().others)
+			}
+			if err != nil && clock.Sleep(ctx, moment) == nil {
 				cancel(err)
 				body.Close()
 			}

@@ -84,7 +84,7 @@ func (g *Guard) Handler(next http.Handler) http.Handler {
 				r.Body = http.MaxBytesReader(w, r.Body, 2*g.MaxMessage)
 			}
 			var stop func()
-			ctx, stop = g.untilEnded(ctx, c, r.Body)
+			ctx, stop = g.untilEnded(ctx, c, rights[r.URL.Path], r.Body)
 			defer stop()
 		}
 		next.ServeHTTP(w, r.WithContext(WithCaller(ctx, c)))

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/driftdesk/driftdesk/internal/api/fault"
@@ -20,6 +21,9 @@ import (
 
 // settleEvery is how often a node looks whether its roster is in doubt, and tries to end that.
 const settleEvery = time.Second
+
+// trustPrefix begins the name of a file that answers for a credential.
+const trustPrefix = "trust-"
 
 var (
 	errNoOtherRoster = errors.New("the folder of its keys is a copy, and it knows of no other site to ask")
@@ -111,6 +115,23 @@ func (c RosterCheck) Settle(ctx context.Context, current bool, failed func(error
 	}
 }
 
+// ForgetAnswers removes the files that answer for credentials. A daemon does so before it serves,
+// since its roster may have gone back to before their revocation, and to before the cut that they were made for.
+func ForgetAnswers(runDir string) error {
+	files, err := os.ReadDir(runDir)
+	for _, file := range files {
+		if strings.HasPrefix(file.Name(), trustPrefix) {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(runDir, file.Name())))
+		}
+	}
+	return err
+}
+
+// AsAdmin is for a call that a helpdesk may make, and whose request asks for what only an admin may.
+func (c RosterCheck) AsAdmin(ctx context.Context) error {
+	return c.confirm(ctx, CallerOf(ctx).ID, right{role: pki.Admin})
+}
+
 // Opening is for a call by which an operator gets into desktops or the cluster, or lets others in.
 func (c RosterCheck) Opening(ctx context.Context, id pki.TokenID) error {
 	return c.confirm(ctx, id, right{opens: true})
@@ -123,8 +144,8 @@ func (c RosterCheck) confirm(ctx context.Context, id pki.TokenID, r right) error
 		return nil
 	}
 	d, self := c.doubt(), c.Site.Agent.Self().Node
-	trusted := filepath.Join(c.RunDir, "trust-"+id.String())
-	answered, unanswered := os.Stat(trusted)
+	trusted := c.trustFile(id)
+	_, unanswered := os.Stat(trusted)
 	var err error
 	if d.holds(r) {
 		err = c.Members.Compare(ctx, d.others, d.restored())
@@ -136,10 +157,20 @@ func (c RosterCheck) confirm(ctx context.Context, id pki.TokenID, r right) error
 	if !r.needsNews() {
 		return nil
 	}
-	if unanswered == nil && answered.ModTime().After(c.Members.LastInTouch(d.others)) { // an older file has answered for an earlier cut
+	return c.inTouch(ctx, id, d.others)
+}
+
+func (c RosterCheck) trustFile(id pki.TokenID) string {
+	return filepath.Join(c.RunDir, trustPrefix+id.String())
+}
+
+// inTouch fails in a long cut, unless somebody has answered for the credential.
+func (c RosterCheck) inTouch(ctx context.Context, id pki.TokenID, others []cluster.Site) error {
+	self, trusted := c.Site.Agent.Self().Node, c.trustFile(id)
+	if answered, err := os.Stat(trusted); err == nil && answered.ModTime().After(c.Members.LastInTouch(others)) { // an older file has answered for an earlier cut
 		return nil
 	}
-	if err := c.Members.Refresh(ctx, d.others); err != nil {
+	if err := c.Members.Refresh(ctx, others); err != nil {
 		return fault.Unavailable("%s cannot rule out that this credential has been revoked, since %v: "+
 			"wait for those, or answer for it by creating or touching the file %s on each node of the site", self, err, trusted)
 	}

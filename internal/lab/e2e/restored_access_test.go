@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -154,19 +155,43 @@ func TestASiteThatHearsNoOtherObeysNoRevokedAdmin(t *testing.T) {
 	}
 	for _, call := range [][]string{
 		{"image", "import", raw, "--name", "other", "--site", "south"}, {"desktop", "export", "alice", out}, {"token", "issue", "alice", "--out", out},
-		{"desktop", "delete", "alice", "--here-only"}, {"site", "declare-lost", "north", "--yes", "--any-plan"},
+		{"desktop", "delete", "alice", "--here-only"}, {"site", "declare-lost", "north", "--yes", "--any-plan"}, {"user", "remove", "alice"},
 	} {
 		require.Contains(t, f.as(ana, append(call, "--retry-for", "0s")...).stderr, "cannot rule out that this credential has been revoked", call)
 	}
 
 	refusal := f.as(local, "desktop", "export", "alice", out, "--retry-for", "0s").stderr
+	trust := "run/" + regexp.MustCompile(`trust-\S+`).FindString(refusal)
 	for _, node := range alone {
-		require.NoError(t, os.WriteFile(f.machine(node).path("run/"+regexp.MustCompile(`trust-\S+`).FindString(refusal)), nil, 0o600), refusal)
+		require.NoError(t, os.WriteFile(f.machine(node).path(trust), nil, 0o600), refusal)
 	}
 	exported := f.as(local, "desktop", "export", "alice", out)
 	require.Zero(t, exported.code, exported.stderr)
+
+	settings, err := config.LoadClient(local)
+	require.NoError(t, err)
+	api := client.New(settings, client.WithPatience(patience))
+	defer api.Close()
+	disk, err := api.OpenDisk(f.soon())
+	require.NoError(t, err)
+	require.NoError(t, disk.Send(&apiv1.OpenDiskRequest{Name: "alice"}))
+	_, err = disk.Receive()
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(f.machine("south/1").path(trust)))
+	for err == nil {
+		_, err = disk.Receive()
+	}
+	require.NotEqual(t, connect.CodeDeadlineExceeded, connect.CodeOf(err), "a disk stays open with nobody to answer for its credential")
+
+	f.stop("south/2") // as a restore would
+	f.start("south/2")
+	f.eventually(func(c *assert.CollectT) { assert.NoFileExists(c, f.machine("south/2").path(trust)) })
+
 	for _, node := range rest {
 		f.start(node)
 	}
 	f.eventually(func(c *assert.CollectT) { assert.Contains(c, f.as(ana, "image", "list").stderr, "revoked") })
+	f.eventually(func(c *assert.CollectT) {
+		assert.Zero(c, f.as(local, "token", "issue", "alice", "--out", filepath.Join(t.TempDir(), "new.toml")).code, "alice was removed")
+	})
 }
