@@ -28,6 +28,16 @@ func (s Spec) Impersonal() string {
 	return string(text)
 }
 
+// Reseeded reports whether the Args have a key that came with Version7, so that an earlier node cannot boot the guest.
+func (s Spec) Reseeded() bool {
+	var keys struct {
+		Reseeded   int    `toml:"reseeded"`
+		User       string `toml:"owner"`
+		Generation uint64 `toml:"owner_generation"`
+	}
+	return toml.Unmarshal([]byte(s.Args), &keys) == nil && (keys.Reseeded != 0 || keys.User != "" || keys.Generation != 0)
+}
+
 // Owners returns whose the personal Args may be: the user whom they name, or else any of those who have had the desktop.
 func (s Spec) Owners(had ...Tenant) []Tenant {
 	var named struct {

@@ -118,9 +118,9 @@ func (r *Route) ask(ctx context.Context, keeper cluster.Node, flow *uplink.Flow,
 	if err != nil {
 		return nil, nil, err
 	}
-	if h, _ := frame.(protocol.Hello); h.DiskOnly && stream.Version() < ledger.Version6 {
+	if h, _ := frame.(protocol.Hello); novelty(h, stream.Version()) != "" {
 		stream.Close()
-		return nil, nil, protocol.Refuse("an off-site copy %v %s", ledger.ErrTooNew, r.site)
+		return nil, nil, protocol.Refuse("%s %v %s", novelty(h, stream.Version()), ledger.ErrTooNew, r.site)
 	}
 	s := newSession(ctx, r.streams, stream, flow)
 	reply, err := s.ask(frame)
@@ -128,4 +128,16 @@ func (r *Route) ask(ctx context.Context, keeper cluster.Node, flow *uplink.Flow,
 		s.Close()
 	}
 	return s, reply, err
+}
+
+// novelty names what a greeting asks that a node of a protocol version would take on, and could not do.
+// An off-site copy is worth keeping even where it cannot boot yet.
+func novelty(h protocol.Hello, version int) string {
+	switch {
+	case h.DiskOnly && version < ledger.Version6:
+		return "an off-site copy"
+	case !h.DiskOnly && version < ledger.Version7 && h.Spec.Reseeded():
+		return "a desktop whose SSH keys or user data have been replaced"
+	}
+	return ""
 }
