@@ -218,7 +218,7 @@ func (h *holder) collect() {
 func (h *holder) sweep() (waiting bool) {
 	live := h.router.Flows()
 	h.collect()
-	waiting = h.receipts.release(h.tunnel.Put)
+	waiting = h.receipts.release(live, h.tunnel.Put)
 	for f := range h.known {
 		if r := h.receipts[f]; !live[f] && (r == nil || r.withheld == nil) && h.tunnel.Note(f) {
 			delete(h.known, f)

@@ -21,6 +21,9 @@ type receipt struct {
 	fin      uint32      // and this is its number
 	withheld header.IPv4 // the router's acknowledgement of it
 	given    time.Time   // when the guest was sent that
+	acked    uint32      // in the guest's latest segment
+	void     bool        // the socket has gone with data undelivered, so the receipt will never be due
+	stale    bool        // and the router has ended the flow, though its last packet may be yet to come
 }
 
 // keptFor is how long a receipt answers the FINs that have crossed it.
@@ -53,6 +56,9 @@ func (all receipts) of(f guestnet.Flow, ip header.IPv4) (*receipt, header.TCP) {
 // repeats notes a packet from the guest, and reports whether it is a FIN that the router has had. That may have forgotten the flow, and would reset it.
 func (all receipts) repeats(f guestnet.Flow, ip header.IPv4, send func(header.IPv4)) bool {
 	r, segment := all.of(f, ip)
+	if r != nil && segment.Flags().Contains(header.TCPFlagAck) {
+		r.acked = segment.AckNumber()
+	}
 	switch {
 	case r == nil:
 	case segment.Flags()&(header.TCPFlagSyn|header.TCPFlagRst) != 0 && r.withheld != nil: // the guest has given up
@@ -82,18 +88,51 @@ func (all receipts) withhold(f guestnet.Flow, ip header.IPv4, send func(header.I
 	}
 	segment.SetAckNumber(r.fin)
 	segment.SetFlags(uint8(segment.Flags() &^ header.TCPFlagFin))
+	seal(ip)
+}
+
+// seal gives a TCP packet that has been changed its checksums.
+func seal(ip header.IPv4) {
+	ip.SetChecksum(0)
+	ip.SetChecksum(^ip.CalculateChecksum())
+	segment := header.TCP(ip.Payload())
 	segment.SetChecksum(0)
 	sum := header.PseudoHeaderChecksum(header.TCPProtocolNumber, ip.SourceAddress(), ip.DestinationAddress(), uint16(len(segment)))
 	segment.SetChecksum(^checksum.Checksum(segment, sum))
 }
 
-// release sends the acknowledgements that have fallen due, and reports whether it must be called again.
-func (all receipts) release(send func(header.IPv4)) (waiting bool) {
+// answered reports whether the router has ended its data, and the guest has all of that.
+func (r *receipt) answered() bool {
+	last := header.TCP(r.withheld.Payload())
+	return last.Flags().Contains(header.TCPFlagFin) && r.acked == last.SequenceNumber()+uint32(len(last.Payload()))
+}
+
+// refusal makes a reset of what has been withheld. The router sends none once both ends have ended their data.
+func (r *receipt) refusal() header.IPv4 {
+	segment := header.TCP(r.withheld.Payload())
+	ip := r.withheld[:int(r.withheld.HeaderLength())+int(segment.DataOffset())]
+	ip.SetTotalLength(uint16(len(ip)))
+	segment.SetSequenceNumber(r.acked)
+	segment.SetAckNumber(0)
+	segment.SetFlags(uint8(header.TCPFlagRst))
+	seal(ip)
+	return ip
+}
+
+// release sends the acknowledgements that have fallen due, and resets for those that are void. It reports whether it must be called again.
+func (all receipts) release(live map[guestnet.Flow]bool, send func(header.IPv4)) (waiting bool) {
 	for f, r := range all {
 		if r.withheld == nil {
+			if r.stale {
+				delete(all, f)
+			}
+			r.stale = r.void && !live[f]
 			continue
 		}
-		if waiting = true; r.due() {
+		if waiting = true; r.void && (!live[f] || r.answered()) {
+			send(r.refusal())
+			delete(all, f)
+		} else if r.due() {
 			if r.give(send); time.Since(r.given) > keptFor {
 				delete(all, f)
 			}

@@ -45,7 +45,8 @@ func (h *holder) open(ctx context.Context, f guestnet.Flow) (net.Conn, error) {
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		delete(h.sockets, &f)
-		if h.collect(); h.receipts[f] == r && (r.withheld == nil || !r.due()) { // in which case the guest's next FIN meets a reset
+		h.collect()
+		if r.void = !r.due() && r.given.IsZero(); h.receipts[f] == r && r.withheld == nil && !r.void {
 			delete(h.receipts, f)
 		}
 		chans.Signal(h.wake)

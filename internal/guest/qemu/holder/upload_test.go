@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -62,7 +63,7 @@ func (d *desktop) has(states ...tcp.EndpointState) bool {
 }
 
 func TestTheEndOfAnUploadIsAcknowledgedOnlyOnceItsServerHasIt(t *testing.T) {
-	for _, server := range []string{"is silent", "answers", "has answered", "resets", "loses the holder"} {
+	for _, server := range []string{"is silent", "answers", "has answered", "resets", "answers and resets", "has answered and resets", "loses the holder"} {
 		t.Run("a server that "+server, func(t *testing.T) {
 			w := newWorld(t)
 			connect, a := w.listen(), w.node("a/1")
@@ -74,7 +75,7 @@ func TestTheEndOfAnUploadIsAcknowledgedOnlyOnceItsServerHasIt(t *testing.T) {
 				_, err = io.ReadFull(conn, make([]byte, len("early")))
 				require.NoError(t, err)
 			}
-			if server == "has answered" {
+			if strings.HasPrefix(server, "has answered") {
 				answer()
 				await(t, "the guest has the server's FIN", func() bool { return d.has(tcp.StateCloseWait) })
 			}
@@ -83,7 +84,7 @@ func TestTheEndOfAnUploadIsAcknowledgedOnlyOnceItsServerHasIt(t *testing.T) {
 			repeats := d.inside.Stats().TCP.Timeouts
 			before := repeats.Value()
 			await(t, "the guest sends its FIN again", func() bool { return repeats.Value() > before || !unacknowledged() })
-			if server == "answers" {
+			if strings.HasPrefix(server, "answers") {
 				answer()
 			}
 			require.True(t, unacknowledged())
@@ -93,6 +94,12 @@ func TestTheEndOfAnUploadIsAcknowledgedOnlyOnceItsServerHasIt(t *testing.T) {
 				require.NoError(t, errors.Join(theirs.SetLinger(0), theirs.Close()))
 				w.crowded.Store(false)
 				isReset(t, conn)
+			case "answers and resets", "has answered and resets":
+				require.NoError(t, errors.Join(theirs.SetLinger(0), theirs.Close()))
+				w.crowded.Store(false)
+				await(t, "the connection ends", func() bool { return !unacknowledged() })
+				d.do(func() { require.NotEqual(t, *d.fin+1, d.acked, "the FIN is acknowledged") })
+				require.NotZero(t, d.inside.Stats().TCP.ResetsReceived.Value())
 			case "loses the holder":
 				a.crash()
 				await(t, "the host gives up", func() bool { a.exchange.Load().Tick(); return !unacknowledged() })
@@ -110,6 +117,21 @@ func TestTheEndOfAnUploadIsAcknowledgedOnlyOnceItsServerHasIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnEndThatComesAfterItsDataWasLostIsNotAcknowledged(t *testing.T) {
+	w := newWorld(t)
+	connect := w.listen()
+	d := w.pinging("a/1").boot("anns")
+	conn, theirs := connect(d)
+	require.NoError(t, theirs.CloseWrite())
+	await(t, "the guest has the server's FIN", func() bool { return d.has(tcp.StateCloseWait) })
+	require.NoError(t, errors.Join(theirs.SetLinger(0), theirs.Close()))
+	_, err := io.WriteString(conn, "lost")
+	require.NoError(t, err)
+	_ = conn.CloseWrite() // which fails if the reset has come
+	await(t, "the guest is reset", func() bool { return d.inside.Stats().TCP.ResetsReceived.Value() > 0 })
+	d.do(func() { require.True(t, d.fin == nil || d.acked != *d.fin+1, "the FIN is acknowledged") })
 }
 
 func TestAWholeUploadOutlivesItsGuest(t *testing.T) {
