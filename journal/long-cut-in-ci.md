@@ -33,3 +33,7 @@ Compilers had just filled the machine, so that one `connect` may have gone witho
 One run of five has passed, and one failure has no cause. So the turn was taken out again, by reverting what 876552f8 did to `tools/ci`. The test and its limits are unchanged, and `go test -tags external ./tools/audit -run LongCut` runs it.
 
 Two more runs, of b1aef3a6's code, each had six cores and a tmpfs of its own. Both passed with no violation. That supports a lack of cores as the cause of runs 3 to 5, and does not explain run 2. Neither shared its cores with other tests, as a turn in CI would.
+
+## Back in CI
+
+Release 7 gives it its turn again. Its first run failed for a new reason: a site that has been cut off for two minutes now refuses an admin until somebody answers for the credential at its machines. The audit's admin now does that, as the manual says. No limit changed.

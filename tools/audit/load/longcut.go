@@ -4,7 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/driftdesk/driftdesk/tools/audit/history"
@@ -23,7 +27,12 @@ func (l *Load) CutOff(site string, length time.Duration) error {
 	victim, _ := c.Watcher.Where("busy0")
 	survivor := slices.DeleteFunc(c.Nodes(site), func(node string) bool { return node == victim })[0]
 	lan := c.At(survivor)
-	err := c.CutOff(ctx, victim, length, func() {
+	stop, err := l.answerForAdmin(ctx, site)
+	if err != nil {
+		return err
+	}
+	defer stop()
+	err = c.CutOff(ctx, victim, length, func() {
 		l.each(func(d *desktop) {
 			var err error
 			switch {
@@ -49,6 +58,27 @@ func (l *Load) CutOff(site string, length time.Duration) error {
 	})
 	return err
 }
+
+// answerForAdmin does at each of a site's machines what the manual asks of an admin who works through a cut, until stop is called.
+func (l *Load) answerForAdmin(ctx context.Context, site string) (stop func(), _ error) {
+	listed := l.cluster.Ask(ctx, "operator", "list")
+	id := adminsCredential.FindSubmatch(listed.Output)
+	if id == nil {
+		return nil, errors.Join(errors.New("no admin's credential is listed"), listed.Failure())
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var answering sync.WaitGroup
+	answering.Go(func() {
+		for rig.Rest(ctx, 5*time.Second) {
+			for _, dir := range l.cluster.Watcher.RunDirs(site) {
+				_ = os.WriteFile(filepath.Join(dir, "trust-"+string(id[1])), []byte("\n"), 0o600) // its node may have just been killed
+			}
+		}
+	})
+	return func() { cancel(); answering.Wait() }, nil
+}
+
+var adminsCredential = regexp.MustCompile(`(?m)^(\S+) +admin +admin `)
 
 // gather takes the desktop and its user to the first of the sites.
 func (d *desktop) gather(ctx context.Context, sites []string) {

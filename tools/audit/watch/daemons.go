@@ -49,6 +49,16 @@ func (w *Watcher) findDaemons() (all []daemon) {
 	return all
 }
 
+// RunDirs returns those of a site's live daemons.
+func (w *Watcher) RunDirs(site string) (dirs []string) {
+	for _, d := range w.findDaemons() {
+		if history.Site(d.node) == site {
+			dirs = append(dirs, d.runDir)
+		}
+	}
+	return dirs
+}
+
 // sampleDaemons passes over those that are dead or paused.
 func (w *Watcher) sampleDaemons(ctx context.Context) {
 	for clock.Sleep(ctx, daemonsEvery) == nil {
