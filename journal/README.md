@@ -81,6 +81,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 
 | Entry | Subject |
 |---|---|
+| [patient-rescues](patient-rescues.md) | Why a rescue gives up its 500 ms, and neither its check nor its memory |
 | [last-delta](last-delta.md) | Sending the last changes over a lossy link in time |
 | [datagram-parity](datagram-parity.md) | How much error correction they need |
 | [freeze-cpu](freeze-cpu.md) | What each page costs inside the freeze |
@@ -239,6 +240,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 
 | Entry | Subject |
 |---|---|
+| [stopping-and-reloading](stopping-and-reloading.md) | Ending calls with their daemon, and what a successor tries before it takes over |
 | [membership](membership.md) | Joining, leaving and the cluster's key |
 | [credentials](credentials.md) | Credentials, and the files that hold them |
 | [settings](settings.md) | Settings that must agree, kept in the ledger |
@@ -263,6 +265,7 @@ To understand the design, begin with [starting-design](starting-design.md), [lin
 
 | Entry | Subject |
 |---|---|
+| [testing-release-7](testing-release-7.md) | What testers found before and after release 7's first fixes, and what nobody has tried |
 | [simulation](simulation.md) | The deterministic simulation, and the bugs that it found |
 | [calamities](calamities.md) | Power cuts, lost sites and the recovery commands among its random faults |
 | [end-to-end](end-to-end.md) | Faults against real processes |
