@@ -589,6 +589,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [full-host-reboots-its-desktops](bugs/full-host-reboots-its-desktops.md) | A host whose disk filled rebooted its desktops in mid-drain |
 | [full-peer-never-recovers](bugs/full-peer-never-recovers.md) | A peer that writes have filled stays full after they are trimmed |
 | [full-porter-blocks-push](bugs/full-porter-blocks-push.md) | One node without room kept a pushed image from its whole site |
+| [full-run-dir-kills-uefi-guest](bugs/full-run-dir-kills-uefi-guest.md) | A full `run_dir` hung a UEFI guest at its next move |
 | [full-site-says-not-ready](bugs/full-site-says-not-ready.md) | A move into a site whose disks were all full gave no cause |
 | [full-tmp-stops-vms](bugs/full-tmp-stops-vms.md) | A full temporary folder kept virtual machines down |
 | [gateway-change-loses-reply](bugs/gateway-change-loses-reply.md) | A user who changed gateway during a move waited for a search |
@@ -661,6 +662,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [lost-only-witness-holds-recovery](bugs/lost-only-witness-holds-recovery.md) | A lost site stayed another's only witness for ever |
 | [named-snapshots-fill-disk](bugs/named-snapshots-fill-disk.md) | Named snapshots could fill a disk |
 | [narrow-link-overrun](bugs/narrow-link-overrun.md) | Moves overrun a narrow uplink |
+| [new-keys-strand-at-old-site](bugs/new-keys-strand-at-old-site.md) | A desktop with new SSH keys was moved to a site that could not boot it |
 | [new-microsoft-key-not-trusted](bugs/new-microsoft-key-not-trusted.md) | A loader with Microsoft's present signature got no Secure Boot |
 | [new-user-removes-before-create](bugs/new-user-removes-before-create.md) | `--new-user` removes the last user even if the desktop is then refused |
 | [next-swtpm-stops-uefi](bugs/next-swtpm-stops-uefi.md) | No UEFI desktop started with swtpm's next release |
@@ -675,6 +677,7 @@ Each file says how a bug showed, its cause, its fix and what that cost. The [kno
 | [private-flag-erases-shared-image](bugs/private-flag-erases-shared-image.md) | One field of `CreateDesktop` had a shared image erased with the desktop |
 | [refused-snapshot-delete-deletes](bugs/refused-snapshot-delete-deletes.md) | On a full disk, `snapshot delete` was refused and deleted all the same |
 | [regrown-rollback-loses-tpm](bugs/regrown-rollback-loses-tpm.md) | A rollback after a recovery lost the TPM and the variables |
+| [reset-upload-is-acknowledged](bugs/reset-upload-is-acknowledged.md) | An upload that its server had turned down was acknowledged to its end |
 | [restore-boots-half-arrived](bugs/restore-boots-half-arrived.md) | A restored site booted a half-copied standby |
 | [restore-boots-half-rollback](bugs/restore-boots-half-rollback.md) | A restored site booted a half rolled-back disk |
 | [retaken-snapshot-has-two-disks](bugs/retaken-snapshot-has-two-disks.md) | One named snapshot came to be two disks |

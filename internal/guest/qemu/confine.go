@@ -57,7 +57,8 @@ func confine(variable string) error {
 		landlock.PathAccess(rights.AccessFSMakeSock, sockets...), // and no link, which would lead the supervisor elsewhere
 	)
 	if err == nil {
-		err = cmp.Or(os.Unsetenv(confineVariable), unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0), dropCapabilities(), filterCalls())
+		keepSizes := filepath.Base(command[0]) == tpmProgram // which would give back the room that its file has, and die if it could not get that again
+		err = cmp.Or(os.Unsetenv(confineVariable), unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0), dropCapabilities(), filterCalls(keepSizes))
 	}
 	if err == nil {
 		err = unix.Exec(command[0], command, os.Environ())

@@ -38,6 +38,7 @@ const numberAt, architectureAt, firstArgument, secondArgument = 0, 4, 16, 24
 var (
 	allow  = filter{{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW}}
 	refuse = filter{{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ERRNO | uint32(unix.EPERM)}}
+	ignore = filter{{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ERRNO}}
 )
 
 func loadWord(offset uint32) filter {
@@ -56,8 +57,8 @@ func unless(value uint32, steps ...filter) filter {
 	return f
 }
 
-// filterCalls binds this thread, and the program that it becomes.
-func filterCalls() error {
+// filterCalls binds this thread, and the program that it becomes. With keepSizes, ftruncate succeeds and does nothing.
+func filterCalls(keepSizes bool) error {
 	arch, known := architectures[runtime.GOARCH]
 	if !known {
 		return fmt.Errorf("there is no filter of system calls for %s", runtime.GOARCH)
@@ -79,6 +80,9 @@ func filterCalls() error {
 	)
 	for _, call := range slices.Concat(forbidden, arch.older) {
 		f = append(f, when(call, refuse)...)
+	}
+	if keepSizes {
+		f = append(f, when(unix.SYS_FTRUNCATE, ignore)...)
 	}
 	f = append(f, allow...)
 	program := unix.SockFprog{Len: uint16(len(f)), Filter: &f[0]}

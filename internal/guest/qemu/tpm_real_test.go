@@ -14,6 +14,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -110,4 +111,23 @@ func TestTheTPMNeedsNoLinkAndOutlastsItsFolder(t *testing.T) {
 	r.defineIndex()
 	r.powerOn()
 	require.Equal(t, "00000000", r.writeIndex())
+}
+
+func TestTheTPMsFileKeepsAllTheRoomThatItCanNeed(t *testing.T) {
+	r := newTPMRig(t)
+	r.defineIndex()
+	var file unix.Stat_t
+	require.NoError(t, unix.Stat(filepath.Join(r.dir, tpmFolder, tpmFile), &file))
+	require.EqualValues(t, 2*mib, file.Size)
+	require.GreaterOrEqual(t, file.Blocks*512, file.Size)
+}
+
+func TestQEMUIsToldOfTheEndOfItsTPM(t *testing.T) {
+	r := newTPMRig(t)
+	const shutDown = "\x00\x00\x00\x03"
+	_, err := r.control.Write([]byte(shutDown))
+	require.NoError(t, err)
+	require.NoError(t, r.control.SetReadDeadline(time.Now().Add(time.Minute)))
+	_, err = io.ReadAll(r.control)
+	require.NoError(t, err)
 }

@@ -44,7 +44,11 @@ func RelayTPM(qemu, swtpm *net.UnixConn, around func(execute func() error) error
 		return err
 	}
 	ended := make(chan error, 3)
-	go func() { _, err := io.Copy(qemu, swtpm); ended <- err }()
+	go func() {
+		_, err := io.Copy(qemu, swtpm)
+		_ = qemu.CloseWrite() // or it would wait for ever for an answer. This fails only if it has gone
+		ended <- err
+	}()
 	go func() { _, err := io.Copy(swtpm, qemu); ended <- err }()
 	go func() { ended <- relayCommands(guest, tpm, around) }()
 	return <-ended

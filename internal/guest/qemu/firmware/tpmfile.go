@@ -26,13 +26,17 @@ type section struct{ Offset, Length, Room uint32 }
 const linearMagic = 0x737774706d6c696e
 
 // NewTPMFile returns that of a new TPM. It has room for any state, since swtpm may map it before it is given one.
+// The room is taken at once, since a write to a mapping kills its process if the file system is full.
 func NewTPMFile(path string) (TPMFile, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return TPMFile{}, fmt.Errorf("make the TPM's file: %w", err)
 	}
 	f := TPMFile{file}
-	return f, errors.Join(f.Truncate(2*slotBytes), f.Put(nil))
+	if _, err := f.Write(make([]byte, 2*slotBytes)); err != nil {
+		return TPMFile{}, errors.Join(fmt.Errorf("make room for the TPM's state: %w", err), f.Close())
+	}
+	return f, f.Put(nil)
 }
 
 // Put replaces all that the file has with a state that Get has returned.
