@@ -21,6 +21,7 @@ To sign in again, a user must hold something that lasts. Every option but the la
 ## Where else a browser keeps things
 
 - **A closed tab's storage** comes back with the tab, and no other tab can clear it. Release 6 compared it with a mark of the last sign-out, so the key itself stayed. It is now encrypted with a secret that all tabs share, and signing out removes that.
+- **The disk** gets a change to localStorage many seconds late. The secret was first kept there, and [a power cut brought it back](bugs/sign-out-lost-in-power-off.md), so it is in IndexedDB.
 - **The clipboard** holds the code once it has been pasted, and whatever was last copied in the desktop. It is emptied on signing in and out. The page cannot read it first, so something unrelated may go too.
 - **Password managers** offer to keep what is typed in a password field, so the code's field is an ordinary one, with no completion.
 - **The page itself** stayed, with the key in its worker, until the next had loaded, which offline ended in the browser's error page. It now blanks itself and ends the worker first.

@@ -33,7 +33,7 @@ func TestThePageSignsInOnlyWhomItShould(t *testing.T) {
 	evaluate[bool](t, b, "(window.written = [], navigator.clipboard.writeText = async text => { written.push(text) }, true)")
 	b.giveCode(ann.code)
 	b.reads("desktops", `^anns\s+Running at north\s+Open[^b]*$`)
-	b.yields("`${location}${document.cookie} ${code.value} ${JSON.stringify(written)} ${Object.keys(localStorage)}`", address+`/  [""] seal`) // the token is left nowhere
+	b.yields("`${location}${document.cookie} ${code.value} ${JSON.stringify(written)} ${Object.keys(localStorage)}`", address+`/  [""] `) // the token is left nowhere
 	b.screenshot("home")
 	b.push("#desktops .book")
 	b.reads("book-title", "Where")
@@ -93,6 +93,42 @@ func TestThePageSignsInOnlyWhomItShould(t *testing.T) {
 	for _, path := range []string{"/socket/api", "/socket/gateway"} {
 		w.openTab(browser, other.URL+path).shows("result", "error")
 	}
+}
+
+func TestThePageStaysSignedOut(t *testing.T) {
+	takeTurn(t)
+	w := emptyWorld(t)
+	w.raise(withPage(t))
+	w.importBase(north)
+	w.give("ann", "anns", north)
+	ann, browser := w.newSignIn("ann"), startTrustingChromium(t)
+	store := w.openTab(browser, ann.link+"/page/icon.svg") // shares the page's storage, and runs none of it
+	opens := func(id, pattern string) tab {
+		b := w.openTab(browser, ann.link)
+		b.reads(id, pattern)
+		return b
+	}
+
+	t.Log("Release 6 has remembered Ann. She signs out, and a power cut undoes the last changes to localStorage.")
+	store.yields(fmt.Sprintf("(localStorage.token = %q, true)", ann.code), "true")
+	b := opens("desktops", `^anns\s`)
+	store.yields("Object.keys(localStorage)", "sealed token")
+	onDisk := evaluate[string](t, store, "JSON.stringify({ ...localStorage, token: %q })", ann.code)
+	b.push("#home [data-do=signOut]")
+	b.reads("sign-in", "Paste the sign-in code")
+	b.close()
+	store.yields("Object.keys(localStorage)", "signed out")
+	store.yields("(localStorage.clear(), Object.assign(localStorage, "+onDisk+"), true)", "true")
+	b = opens("sign-in", "Paste the sign-in code")
+
+	t.Log("She signs out in a tab of release 6.")
+	b.giveCode(ann.code)
+	b.reads("desktops", `^anns\s`)
+	b.push("#remember-later")
+	b.close()
+	opens("desktops", `^anns\s`).close()
+	store.yields("(localStorage.removeItem('token'), localStorage['signed out'] = 'again')", "again")
+	opens("sign-in", "Paste the sign-in code")
 }
 
 func TestThePageSendsNoOrderThatWasCancelledWhileItWaited(t *testing.T) {

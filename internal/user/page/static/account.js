@@ -22,12 +22,15 @@ addEventListener('pageshow', ({ persisted }) => persisted && vault.emptied() && 
 /** Takes away what the page shows and holds at once, since it may be long before a new page can be loaded. */
 async function leave() {
   if (signedOut.aborted) return
-  vault.shut()
+  const shut = vault.shut()
   session.abort()
-  showView('signed-out')
+  showView('waiting')
+  say('#waiting-title', 'Signing out…')
+  say('#waiting-text', '')
+  find('#waiting-leave').hidden = true
   find('#desktops').replaceChildren()
   history.replaceState(null, '', '/')
-  await stop()
+  await Promise.allSettled([shut.then(() => showView('signed-out')), stop()]) // the next page tries the vault again, and says what is wrong with it
   while (!await reachable()) await sleep(2)
   location.reload()
 }

@@ -4,7 +4,11 @@
 // A browser keeps the storage of a tab that is closed or asleep, and no other tab can reach that. So a token is stored only under a seal.
 // All tabs share the seal's key, and signing out destroys it.
 
-const item = 'sealed token', sealItem = 'seal', nonceLength = 12
+import { currentSeal, lastSignOut, noteSignOut } from './seal.js'
+
+/** @typedef {import('./seal.js').Seal} Seal */
+
+const item = 'sealed token', nonceLength = 12
 
 /** Release 6 kept tokens here, with no seal. */
 const plainItem = 'token'
@@ -13,19 +17,17 @@ const plainItem = 'token'
 const encode = bytes => btoa(String.fromCharCode(...bytes))
 /** @param {string} text */
 const decode = text => Uint8Array.from(atob(text), character => character.charCodeAt(0))
-/** @param {number} length */
-const random = length => crypto.getRandomValues(new Uint8Array(length))
-/** @param {string} seal */
-const keyOf = seal => crypto.subtle.importKey('raw', decode(seal), 'AES-GCM', false, ['encrypt', 'decrypt'])
+/** @param {Seal} seal */
+const keyOf = seal => crypto.subtle.importKey('raw', seal.key, 'AES-GCM', false, ['encrypt', 'decrypt'])
 
-/** @type {{sealed: string, seal: string} | undefined} this tab's */
+/** @type {{sealed: string, after: string} | undefined} this tab's */
 let own
 let remembered = false, open = true
 
-/** @param {Storage} storage */
-async function unseal(storage) {
+/** @param {Storage} storage @param {Seal} seal */
+async function unseal(storage, seal) {
   try {
-    const bytes = decode(storage.getItem(item) ?? ''), key = await keyOf(localStorage.getItem(sealItem) ?? '')
+    const bytes = decode(storage.getItem(item) ?? ''), key = await keyOf(seal)
     return new TextDecoder().decode(await crypto.subtle.decrypt({ name: 'AES-GCM', iv: bytes.slice(0, nonceLength) }, key, bytes.slice(nonceLength)))
   } catch {
     return undefined // there is none, or its user has signed out
@@ -35,17 +37,18 @@ async function unseal(storage) {
 /** @returns {Promise<string | undefined>} this tab's token, or else the device's */
 export async function take() {
   sessionStorage.removeItem(plainItem)
-  return await unseal(sessionStorage) ?? await unseal(localStorage) ?? localStorage.getItem(plainItem) ?? undefined
+  const seal = await currentSeal()
+  if (!seal.first) localStorage.removeItem(plainItem) // a power cut may have brought it back since the sign-out
+  return await unseal(sessionStorage, seal) ?? await unseal(localStorage, seal) ?? localStorage.getItem(plainItem) ?? undefined
 }
 
 /** @param {string} token for this tab */
 export async function keep(token) {
-  const seal = localStorage.getItem(sealItem) ?? encode(random(32)), iv = random(nonceLength)
-  localStorage.setItem(sealItem, seal)
+  const seal = await currentSeal(), iv = crypto.getRandomValues(new Uint8Array(nonceLength))
   const sealed = await crypto.subtle.encrypt({ name: 'AES-GCM', iv }, await keyOf(seal), new TextEncoder().encode(token))
-  const devices = await unseal(localStorage) ?? localStorage.getItem(plainItem)
+  const devices = await unseal(localStorage, seal) ?? localStorage.getItem(plainItem)
   if (!open) return
-  own = { seal, sealed: encode(Uint8Array.of(...iv, ...new Uint8Array(sealed))) }
+  own = { after: seal.after, sealed: encode(Uint8Array.of(...iv, ...new Uint8Array(sealed))) }
   sessionStorage.setItem(item, own.sealed)
   if (remembered = devices === token) remember(true)
 }
@@ -67,14 +70,18 @@ export function drop() {
 }
 
 /** Makes every tab's stored token useless. */
-export const empty = () => [sealItem, item, plainItem].forEach(name => localStorage.removeItem(name))
+export function empty() {
+  noteSignOut()
+  for (const name of [item, plainItem]) localStorage.removeItem(name)
+}
 
 /** Whether a tab has done that since this one signed in. */
-export const emptied = () => own !== undefined && own.seal !== localStorage.getItem(sealItem)
+export const emptied = () => own !== undefined && own.after !== lastSignOut()
 
-/** Has this tab keep nothing from now on. */
-export function shut() {
+/** Has this tab keep nothing from now on, and returns once no power cut can undo the sign-out. */
+export async function shut() {
   open = false
   own = undefined
   sessionStorage.clear()
+  await currentSeal()
 }
