@@ -10,6 +10,6 @@
 | "Stay awake tonight" is confirmed for a desktop that has been stopped | Not traced |
 | The page takes 4 to 9 s to return after a minute offline | See [the trial](../bringing-the-page-back.md) |
 | A desktop's next user sees its recent moves | They are kept with the desktop |
-| By reading, signing out is not safe while nodes of releases 6 and 7 both serve the page | The older page [seals nothing](../signing-out.md) |
+| A power cut in the seconds after a sign-out on a page of release 6 can undo it | The older page [writes only to localStorage](sign-out-in-old-tab.md) |
 
 **Tried.** Nothing yet, and none has a test.
