@@ -6,7 +6,7 @@ The [known issues](../README.md#known-issues) list every open bug that has been 
 |---|---|
 | [starved-site-keeps-failing-over](bugs/starved-site-keeps-failing-over.md), [arrivals-queue-at-a-starved-node](bugs/arrivals-queue-at-a-starved-node.md), [daemon-restart-stalls](bugs/daemon-restart-stalls.md), [vm-save-stops-uncounted](bugs/vm-save-stops-uncounted.md), [disk-serve-stalls](bugs/disk-serve-stalls.md), [console-conns-fill-desktop](bugs/console-conns-fill-desktop.md), [slow-proxy-never-connects](bugs/slow-proxy-never-connects.md), [cut-off-office-cannot-sign-in](bugs/cut-off-office-cannot-sign-in.md), [slow-cut-lost-to-paste](bugs/slow-cut-lost-to-paste.md) | It is a measure of time or load on real processes, and no deterministic script shows it yet |
 | [cold-guest-drops-keys](bugs/cold-guest-drops-keys.md), [key-repeats-at-a-move](bugs/key-repeats-at-a-move.md) | It happens inside a real guest, and only by chance |
-| [downgrade-forgets-lease](bugs/downgrade-forgets-lease.md), [bad-reload-leaves-no-daemon](bugs/bad-reload-leaves-no-daemon.md), [rescue-beside-old-leader-never-ends](bugs/rescue-beside-old-leader-never-ends.md), [changed-export-passes-in-chain](bugs/changed-export-passes-in-chain.md) | It needs an earlier release's code or files |
+| [new-keys-strand-at-old-site](bugs/new-keys-strand-at-old-site.md), [downgrade-forgets-lease](bugs/downgrade-forgets-lease.md), [bad-reload-leaves-no-daemon](bugs/bad-reload-leaves-no-daemon.md), [rescue-beside-old-leader-never-ends](bugs/rescue-beside-old-leader-never-ends.md), [changed-export-passes-in-chain](bugs/changed-export-passes-in-chain.md) | It needs an earlier release's code or files |
 | [stale-off-site-copies](bugs/stale-off-site-copies.md), [overload-regression](bugs/overload-regression.md) | The figure is from a simulated month, and no small case has been made |
 | [false-word](bugs/false-word.md), [no-key-rotation](bugs/no-key-rotation.md) | There is nothing to assert, since no command or knowledge exists that could be right |
 | [console-small-faults](bugs/console-small-faults.md), [page-faults-left](bugs/page-faults-left.md) | It needs a browser, and no script has been written |
