@@ -68,6 +68,7 @@ type tracker struct {
 	stuck     bool // a transfer has broken off, and none has had a session since
 
 	flow   *uplink.Flow  // of the move's transfer, if one is under way
+	again  bool          // it began while the move was stuck
 	began  time.Time     // when it took up the move
 	before uplink.Queued // its own time in queues until then
 	queued uplink.Queued // in the move's earlier transfers
@@ -93,7 +94,7 @@ func (t *tracker) follow(flow *uplink.Flow) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.progress.Time, t.queued = t.timeline()
-	if t.flow, t.began = flow, time.Now(); flow != nil {
+	if t.flow, t.began, t.again = flow, time.Now(), t.stuck; flow != nil {
 		t.before = flow.Queued()
 	}
 }
@@ -108,7 +109,7 @@ func (t *tracker) timeline() (ledger.Timeline, uplink.Queued) {
 		now := t.flow.Queued()
 		near, far := now.Near-t.before.Near, now.Far-t.before.Far
 		unanswered := now.Unanswered - t.before.Unanswered
-		if !t.stuck && unanswered < askedWithin {
+		if !t.stuck && !t.again && unanswered < askedWithin {
 			unanswered = 0
 		}
 		queued.Near, queued.Far, line.Sending = queued.Near+near, queued.Far+far, line.Sending+max(time.Since(t.began)-near-far-unanswered, 0)

@@ -99,4 +99,6 @@ func TestAWaitForASilentSchedulerIsNoWaitForTheLink(t *testing.T) {
 	tracker.follow(flow)
 	require.Eventually(t, func() bool { return tracker.describe("").Time.Held > 20*time.Millisecond }, 10*time.Second, time.Millisecond)
 	require.Zero(t, tracker.describe("").Time.Queued)
+	tracker.copying(nil, 1, 0)
+	require.Greater(t, tracker.describe("").Time.Held, 10*time.Millisecond, "the wait stays one once the move has a session again")
 }
