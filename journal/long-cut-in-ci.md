@@ -37,3 +37,5 @@ Two more runs, of b1aef3a6's code, each had six cores and a tmpfs of its own. Bo
 ## Back in CI
 
 Release 7 gives it its turn again. Its first run failed for a new reason: a site that has been cut off for two minutes now refuses an admin until somebody answers for the credential at its machines. The audit's admin now does that, as the manual says. No limit changed.
+
+It then passed on six cores of its own, and in a whole run of CI. One run on three cores had no refusal, and six waits of 502 to 831 ms, like runs 3 to 5.

@@ -19,7 +19,7 @@ Seven testers, all models, read the code and ran unchanged programs. None wrote 
 | Sign-in, handovers and revoked operators | 5 | Sign out in a tab of the old release |
 | Firmware and guests' flows | 3 | A full `run_dir` hung a UEFI guest, and new keys stranded a desktop at an old site |
 
-The tester of each fix found something within twenty minutes. Five of the eight bugs that fixes made showed only beside 9656ac03, which few fixers had run. So a fix that adds a field or a setting should be tried in a mixed cluster before it is merged.
+Every one of these testers found something. Five of the eight bugs that fixes made showed only beside 9656ac03, which few fixers had run. So a fix that adds a field or a setting should be tried in a mixed cluster before it is merged.
 
 Raising the protocol's version was not the one line that it looked. Three places meant "before version 6" and said "older than this release": see [upgrade-withholds-avx2](bugs/upgrade-withholds-avx2.md).
 
@@ -35,7 +35,7 @@ The same testers read the tests that the fixes changed or deleted.
 | The lab's check of an overtaken hash | It took a write from any site as an excuse | Only its own site's counts |
 | `TestAWholeUploadOutlivesItsGuest` | It no longer has a silent server | Not put back |
 
-Nobody has read the changes that came after these testers: the script of an open disk at a restore, and the audit's admin in the long cut.
+Nobody else has read the changes that came after these testers: the script of an open disk at a restore, the audit's admin in the long cut, the test of a client that comes back to a sleeper's disk, and what the page keeps in local storage.
 
 ## Not yet tried by a tester
 

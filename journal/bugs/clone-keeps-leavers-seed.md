@@ -13,3 +13,5 @@
 **What is left.** A clone that release 6 made for another user keeps them, since nothing records whose they were. `desktop set --ssh-key` and `--user-data` replace them.
 
 **Test.** `TestACloneTakesSettingsThatNameNoOwnerOnlyIfNobodyElseHasHadTheDesktop`.
+
+By reading, one more route is open. A desktop that release 6 handed from one user to a second, and then to nobody, no longer records the first. A clone for the second can then keep the first one's settings.
